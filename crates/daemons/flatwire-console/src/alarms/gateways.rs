@@ -1,6 +1,7 @@
 //! Turns the gateways' lists into notifications.
 //!
 //! An alarm ends only when its gateway says so, or when a later run of that gateway has had the time to find the fault again.
+//! Release 0.13.0 and earlier ones show neither, so with those an alarm also ends when no home lists it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use flatwire_flow::alarm::{OVERFLOW_ALARM_KIND, is_same_device};
 use flatwire_management::{GatewayAlarm, GatewayAlarms};
-use flatwire_model::{EndpointId, RelayId};
+use flatwire_model::{ClusterVersion, EndpointId, RelayId};
 use rangemap::RangeInclusiveSet;
 use tokio::time::Instant;
 
@@ -23,6 +24,8 @@ const CIRCUIT_KINDS: [&str; 2] = ["flow_down", "peer_lost"];
 const CIRCUIT_REPORT_TIMEOUT: Duration = Duration::from_secs(90);
 /// The most by which a gateway and the console differ in the time at which they see a flow's removal.
 const REMOVAL_TOLERANCE: Duration = Duration::from_secs(3);
+/// By this uptime, a relay has the list of each running gateway, which repeats it every 5 s.
+const MIN_RELAY_UPTIME_NS: u64 = 15 * flatwire_model::NS_PER_S;
 /// The kind that is about a device, so that both gateways of a pair see the same fault.
 const DEVICE_KIND: &str = "device_silent";
 
@@ -50,12 +53,16 @@ struct Run {
     is_replaced: bool,
     /// Whether such a run has settled.
     is_obsolete: bool,
+    /// Whether no home has its summary, and a program without summaries serves its endpoint.
+    is_downgraded: bool,
     last_id: u64,
     ended_ids: RangeInclusiveSet<u64>,
     /// Those that have been listed or have ended.
     known_ids: RangeInclusiveSet<u64>,
     /// Those that need no further `raised`.
     handled_ids: RangeInclusiveSet<u64>,
+    /// Those that were cleared only because no home listed them. They are raised again if one does.
+    unlisted_ids: BTreeSet<u64>,
     /// The last time at which it had a list or an open alarm.
     use_time: Option<Instant>,
 }
@@ -67,6 +74,7 @@ impl Run {
 
     fn has_unknown_alarms(&self) -> bool {
         !self.is_replaced
+            && !self.is_downgraded
             && self.last_id > 0
             && self.known_ids.gaps(&(1..=self.last_id)).next().is_some()
     }
@@ -95,6 +103,8 @@ impl Run {
 struct Source {
     id: OccurrenceId,
     alarm: GatewayAlarm,
+    /// The partner's occurrence for the same device, if one poll has shown both. It must end too.
+    partner_id: Option<OccurrenceId>,
 }
 
 #[derive(Default)]
@@ -124,6 +134,29 @@ fn is_due_to_removal(
 ) -> bool {
     let time = store.removed_flows.get(&(endpoint, alarm.service.clone()));
     time.is_some_and(|&time| time.max(start) - time.min(start) <= REMOVAL_TOLERANCE)
+}
+
+/// Returns whether no home of the run's endpoint has its summary, although one shows that it or a gateway has
+/// a release without summaries.
+fn is_downgraded(store: &Store, (endpoint, run_id): RunId) -> bool {
+    let (endpoint, mut has_earlier_release) = (store.network.get_endpoint(endpoint), false);
+    for &home in &endpoint.home_relays {
+        let (Some(report), entry) = (store.get_report(home), &store.relays[home.to_index()]) else {
+            continue;
+        };
+        let lists = entry.alarms.iter().flat_map(|(_, lists)| lists);
+        let mut lists = lists.filter(|list| list.endpoint == endpoint.name);
+        if lists.clone().any(|list| list.run_id == run_id && list.summary.is_some()) {
+            return false;
+        }
+        let release = store.get_relay_release(home);
+        has_earlier_release |= report.status.uptime_ns >= MIN_RELAY_UPTIME_NS
+            && report.alarm_digest == entry.alarm_digest
+            && (lists.any(|list| list.summary.is_none())
+                || release
+                    .is_some_and(|release| release.latest_cluster_version < ClusterVersion::V5));
+    }
+    has_earlier_release
 }
 
 impl GatewayRecords {
@@ -158,6 +191,20 @@ impl GatewayRecords {
         }
         is_continued
     }
+
+    /// Adds `alarm` to the open one that the other gateway of a pair has for the same device. Returns whether there is one.
+    fn join_partner_alarm(&mut self, id: OccurrenceId, alarm: &GatewayAlarm) -> bool {
+        let ((endpoint, _), _) = id;
+        let sources = self.sources.range_mut(((endpoint, 0), 0)..=((endpoint, u64::MAX), u64::MAX));
+        let source = sources.map(|(_, source)| source).find(
+            |Source { id: other_id, alarm: other, partner_id }| {
+                (other_id.0 != id.0 && partner_id.is_none())
+                    && (&other.kind, &other.service, &other.device)
+                        == (&alarm.kind, &alarm.service, &alarm.device)
+            },
+        );
+        source.map(|source| source.partner_id = Some(id)).is_some()
+    }
 }
 
 impl Tracker {
@@ -165,6 +212,9 @@ impl Tracker {
     pub(super) fn update_gateway_alarms(&mut self, store: &Store, now: Instant) {
         let (occurrences, reported_ids) = self.merge_lists(store, now);
         self.gateways.update_replacements();
+        for (&id, run) in &mut self.gateways.runs {
+            run.is_downgraded = is_downgraded(store, id);
+        }
         let mut new_occurrences =
             Vec::from_iter(occurrences.into_iter().filter_map(|(id, (start, alarm))| {
                 let run = &self.gateways.runs[&id.0];
@@ -184,6 +234,8 @@ impl Tracker {
             match is_active {
                 _ if is_circuit_kind && self.has_had_outage(store, id.0.0, alarm, start) => {}
                 true if is_circuit_kind && now < start + CIRCUIT_REPORT_TIMEOUT => continue,
+                true if alarm.kind == DEVICE_KIND
+                    && self.gateways.join_partner_alarm(id, alarm) => {}
                 true => self.raise_gateway_alarm(store, id, alarm),
                 // An earlier run of the console has reported what ended before this one started.
                 false if start < self.start => {}
@@ -200,8 +252,10 @@ impl Tracker {
         }
         self.update_overflow_alarms(store);
         let GatewayRecords { runs, sources } = &mut self.gateways;
-        for source in sources.values() {
-            runs.entry(source.id.0).or_default().use_time = Some(now);
+        for (run_id, _) in
+            sources.values().flat_map(|source| source.partner_id.into_iter().chain([source.id]))
+        {
+            runs.entry(run_id).or_default().use_time = Some(now);
         }
         runs.retain(|_, run| {
             run.has_unknown_alarms()
@@ -218,25 +272,29 @@ impl Tracker {
         let mut lists = Vec::new();
         for (index, entry) in store.relays.iter().enumerate() {
             let Some((time, relay_lists)) = &entry.alarms else { continue };
-            let is_fresh = store.get_report(RelayId::from_index(index)).is_some();
+            let report = store.get_report(RelayId::from_index(index));
+            let is_current = report.is_some_and(|report| report.alarm_digest == entry.alarm_digest);
             lists.extend(relay_lists.iter().filter_map(|list| {
                 Some((
                     (store.network.find_endpoint(&list.endpoint)?, list.run_id),
                     *time,
-                    is_fresh,
+                    (report.is_some(), is_current),
                     list,
                 ))
             }));
         }
         lists.sort_by_key(|&(_, time, ..)| time);
         let (mut occurrences, mut reported_ids) = (Occurrences::new(), BTreeSet::new());
-        for &(run_id, time, is_fresh, list) in &lists {
+        for &(run_id, time, (is_fresh, is_current), list) in &lists {
             let run = self.gateways.runs.entry(run_id).or_default();
             run.use_time = Some(now);
             for alarm in &list.alarms {
                 let id = alarm.id;
                 occurrences.insert((run_id, id), (subtract_age(time, alarm.age_ms), alarm));
                 reported_ids.extend(is_fresh.then_some((run_id, id)));
+                if is_current && alarm.is_active && run.unlisted_ids.remove(&id) {
+                    run.handled_ids.remove(id..=id);
+                }
                 run.known_ids.insert(id..=id);
                 run.ended_ids.extend((!alarm.is_active).then_some(id..=id));
             }
@@ -261,20 +319,31 @@ impl Tracker {
     }
 
     fn clear_ended_alarms(&mut self, store: &Store, reported_ids: &BTreeSet<OccurrenceId>) {
-        let ended = self.gateways.sources.iter().filter(|(_, source)| {
-            let (run_id @ (endpoint, _), id) = source.id;
-            let run = &self.gateways.runs[&run_id];
-            // Without a summary, there is no other sign of a gateway's restart.
-            let is_unlisted = || {
-                run.identity.is_none()
-                    && !reported_ids.contains(&source.id)
-                    && store.iter_home_reports(endpoint).next().is_some()
+        let mut ended_ids = Vec::new();
+        for (&first_id, source) in &mut self.gateways.sources {
+            let has_ended = |(run_id, id): OccurrenceId| {
+                let run = &self.gateways.runs[&run_id];
+                run.has_ended(id)
+                    || (run.identity.is_none() || run.is_downgraded)
+                        && !reported_ids.contains(&(run_id, id))
             };
-            run.has_ended(id) || store.is_endpoint_removed(endpoint) || is_unlisted()
-        });
-        for id in Vec::from_iter(ended.map(|(&id, _)| id)) {
-            self.clear_gateway_alarm(id);
+            if let Some(partner_id) = source.partner_id.take_if(|_| has_ended(source.id)) {
+                source.id = partner_id;
+            }
+            let (run_id @ (endpoint, _), id) = source.id;
+            let run = self.gateways.runs.get_mut(&run_id).expect("an open alarm keeps its run");
+            if run.has_ended(id) || store.is_endpoint_removed(endpoint) {
+                ended_ids.push(first_id);
+            // Without a summary, there is no other sign of a gateway's restart.
+            } else if (run.identity.is_none() || run.is_downgraded)
+                && !reported_ids.contains(&source.id)
+                && store.iter_home_reports(endpoint).next().is_some()
+            {
+                run.unlisted_ids.insert(id);
+                ended_ids.push(first_id);
+            }
         }
+        ended_ids.into_iter().for_each(|id| self.clear_gateway_alarm(id));
     }
 
     /// Raises the alarm of a cut list for the runs whose lists only the relays have cut.
@@ -341,7 +410,7 @@ impl Tracker {
         let key = Key::Gateway(id);
         let (_, source, _) = key.describe(store);
         self.insert_alarm(&key, (&alarm.kind, source, alarm.service.clone()), severity, detail);
-        self.gateways.sources.insert(id, Source { id, alarm: alarm.clone() });
+        self.gateways.sources.insert(id, Source { id, alarm: alarm.clone(), partner_id: None });
     }
 
     fn clear_gateway_alarm(&mut self, id: OccurrenceId) {

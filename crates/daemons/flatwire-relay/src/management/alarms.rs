@@ -1,6 +1,7 @@
 //! The alarms that gateways have left at this relay.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use flatwire_management::{GatewayAlarms, MAX_ALARM_TEXT_BYTES, MAX_GATEWAY_ALARM_COUNT};
 use flatwire_model::{EndpointId, NS_PER_MS, NS_PER_S};
@@ -9,6 +10,10 @@ use flatwire_model::{EndpointId, NS_PER_MS, NS_PER_S};
 const RETENTION_NS: u64 = 300 * NS_PER_S;
 /// For a list without a summary, whose alarms end only with it. A gateway repeats its list every 5 s.
 const SHORT_RETENTION_NS: u64 = 15 * NS_PER_S;
+/// How long a gateway without summaries takes to find the faults that held at its start.
+const SETTLING_NS: u64 = 15 * NS_PER_S;
+/// That of the empty list which stands for such a gateway. The identifier of a real run is random.
+const PLACEHOLDER_RUN_ID: u64 = 0;
 /// A pair, and the runs before their restarts.
 const MAX_RUN_COUNT: usize = 4;
 
@@ -16,11 +21,17 @@ struct StoredList {
     list: GatewayAlarms,
     digest: u64,
     arrival_ns: u64,
+    expiry_ns: u64,
 }
 
-/// The lists of each endpoint, the latest last.
+/// The lists that this relay offers to the consoles.
 #[derive(Default)]
-pub struct AlarmTable(BTreeMap<EndpointId, Vec<StoredList>>);
+pub struct AlarmTable {
+    /// The latest of each endpoint is last.
+    lists: BTreeMap<EndpointId, Vec<StoredList>>,
+    /// The first and the latest time of the uninterrupted polls of each endpoint's gateways without summaries.
+    poll_times_ns: BTreeMap<EndpointId, Range<u64>>,
+}
 
 impl AlarmTable {
     /// Replaces the list of the same run.
@@ -33,17 +44,44 @@ impl AlarmTable {
                 *text = text[..text.floor_char_boundary(MAX_ALARM_TEXT_BYTES)].to_owned();
             }
         }
-        let runs = self.0.entry(endpoint).or_default();
+        let runs = self.lists.entry(endpoint).or_default();
         runs.retain(|stored| stored.list.run_id != list.run_id);
-        runs.push(StoredList { digest: list.compute_digest(), list, arrival_ns: now_ns });
+        let expiry_ns =
+            now_ns + if list.summary.is_some() { RETENTION_NS } else { SHORT_RETENTION_NS };
+        runs.push(StoredList {
+            digest: list.compute_digest(),
+            list,
+            arrival_ns: now_ns,
+            expiry_ns,
+        });
         runs.drain(..runs.len().saturating_sub(MAX_RUN_COUNT));
     }
 
+    /// Takes a poll of a gateway of release 0.13.0 or earlier, which sends no list while it has no alarms.
+    /// Once it has settled, an empty list shows that it runs, and the runs that it has followed lose their
+    /// summaries and states. Their failed trips and ended alarms stay, since a console may not have read them.
+    pub fn record_poll_without_summary(&mut self, now_ns: u64, endpoint: EndpointId, name: &str) {
+        let times_ns = self.poll_times_ns.entry(endpoint).or_insert(now_ns..now_ns);
+        let is_continued = now_ns < times_ns.end + SHORT_RETENTION_NS;
+        let start_ns = if is_continued { times_ns.start } else { now_ns };
+        *times_ns = start_ns..now_ns;
+        if now_ns < start_ns + SETTLING_NS {
+            return;
+        }
+        for StoredList { list, digest, arrival_ns, .. } in self.lists.entry(endpoint).or_default() {
+            if *arrival_ns <= start_ns && list.summary.take().is_some() {
+                list.alarms.retain(|alarm| alarm.is_failed_trip || !alarm.is_active);
+                list.alarms.iter_mut().for_each(|alarm| alarm.is_active = false);
+                *digest = list.compute_digest();
+            }
+        }
+        let (run_id, alarms) = (PLACEHOLDER_RUN_ID, Vec::new());
+        let list = GatewayAlarms { endpoint: name.to_owned(), run_id, alarms, summary: None };
+        self.store_list(now_ns, endpoint, list);
+    }
+
     fn iter_lists(&self, now_ns: u64) -> impl Iterator<Item = &StoredList> {
-        self.0.values().flatten().filter(move |stored| {
-            let has_summary = stored.list.summary.is_some();
-            now_ns < stored.arrival_ns + if has_summary { RETENTION_NS } else { SHORT_RETENTION_NS }
-        })
+        self.lists.values().flatten().filter(move |stored| now_ns < stored.expiry_ns)
     }
 
     /// See [`flatwire_management::RelayReport::alarm_digest`].

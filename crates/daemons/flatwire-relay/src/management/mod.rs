@@ -107,11 +107,14 @@ async fn execute_request(
                 )
             };
             if let Some(id) = network.find_endpoint(&endpoint).filter(|_| start_index.is_none()) {
-                driver.lock().gateway_versions.record_poll(
-                    std::time::Instant::now(),
-                    id,
-                    latest_cluster_version,
-                );
+                let (driver, now) = (&mut *driver.lock(), std::time::Instant::now());
+                driver.gateway_versions.record_poll(now, id, latest_cluster_version);
+                if latest_cluster_version < Some(flatwire_model::ClusterVersion::V5)
+                    && principal.may_attach(&endpoint)
+                {
+                    let now_ns = driver.clock.now_ns();
+                    driver.gateway_alarms.record_poll_without_summary(now_ns, id, &endpoint);
+                }
             }
             let encode_page = move || {
                 let page =

@@ -202,3 +202,36 @@ async fn trip_service_without_a_circuit_has_its_class_and_makes_the_count_a_lowe
     );
     assert_eq!(harness.count_gaps(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue 21.31")]
+async fn home_with_a_new_disk_does_not_end_the_outage_of_a_dead_gateway() {
+    let mut harness = Harness::start().await;
+    harness.set_states([Some(CircuitState::NoGateway); 2]);
+    assert_eq!(harness.run_seconds(10).await, "raised circuit_outage");
+    // That home knows of no gateway, and omits the circuit because its routes are in service.
+    let home = harness.context.overlay.network.get_endpoint(harness.endpoint).home_relays[1];
+    harness.context.overlay.state.lock().start_times.insert(home, tokio::time::Instant::now());
+    harness.set_states([Some(CircuitState::NoGateway), None]);
+    assert_eq!(harness.run_seconds(30).await, "", "known issue 21.31");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue 16.4")]
+async fn host_fault_between_two_polls_is_notified() {
+    let mut harness = Harness::start().await;
+    let relay = harness.context.overlay.network.get_endpoint(harness.endpoint).home_relays[0];
+    let get_query_time =
+        |harness: &Harness| harness.context.store.read().relays[relay.to_index()].query_time;
+    let query_time = get_query_time(&harness);
+    while get_query_time(&harness) == query_time {
+        harness.run_seconds(1).await;
+    }
+    let fault =
+        flatwire_management::HostFault { resource: "disk".into(), cause: "it is full".into() };
+    harness.context.overlay.state.lock().host_faults.insert(relay, vec![fault]);
+    let text = harness.run_seconds(1).await;
+    harness.context.overlay.state.lock().host_faults.clear();
+    let text = text + &harness.run_seconds(30).await;
+    assert!(text.contains("raised host_fault"), "known issue 16.4");
+}

@@ -24,6 +24,8 @@ struct Driver {
     start: Instant,
     gateways: Vec<Gateway>,
     tables: [AlarmTable; 2],
+    /// Whether the harness's endpoint has a gateway of release 0.13.0 without alarms.
+    has_earlier_gateway: bool,
 }
 
 /// The services `trip-N` carry trips, and the services `rtu-N` do not.
@@ -45,6 +47,7 @@ impl Driver {
             start: Instant::now(),
             gateways: Vec::new(),
             tables: Default::default(),
+            has_earlier_gateway: false,
         };
         for &port in partner_ports {
             driver.start_gateway(driver.harness.endpoint, port);
@@ -97,6 +100,10 @@ impl Driver {
                 self.tables
                     .iter_mut()
                     .for_each(|table| table.store_list(now_ns, gateway.endpoint, list.clone()));
+            }
+            for table in self.tables.iter_mut().filter(|_| self.has_earlier_gateway) {
+                let (endpoint, name) = (self.harness.endpoint, &self.gateways[0].run.endpoint);
+                table.record_poll_without_summary(now_ns, endpoint, name);
             }
             let replies = self
                 .tables
@@ -236,4 +243,62 @@ async fn full_relay_clears_no_alarm_and_hides_no_failed_trip() {
     assert!(text.ends_with("9 raised too_many_alarms") && !text.contains("cleared"), "{text}");
     driver.add_alarms(9, "trip", 0..50, MessageFailed);
     assert_eq!(driver.run_seconds(30).await, "50 raised message_failed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_of_an_earlier_release_ends_the_alarms_of_its_predecessor() {
+    for (partner_ports, stop_duration_s) in
+        [(&[None][..], 1), (&[None], 400), (&[Some(1), Some(2)], 1)]
+    {
+        let mut driver = Driver::start(partner_ports).await;
+        driver.add_alarm(0, "trip-0", DeviceSilent, BLOCK);
+        assert_eq!(driver.run_seconds(10).await, "raised device_silent");
+        driver.gateways[0].is_running = false;
+        assert_eq!(driver.run_seconds(stop_duration_s).await, "");
+        driver.has_earlier_gateway = true;
+        assert_eq!(driver.run_seconds(14).await, "");
+        assert_eq!(driver.run_seconds(20).await, "cleared device_silent");
+        assert_eq!(driver.run_seconds(400).await, "");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_trip_before_a_downgrade_is_notified() {
+    let mut driver = Driver::start(&[None]).await;
+    driver.set_homes_silent(true);
+    driver.add_alarm(0, "trip-0", MessageFailed, "");
+    assert_eq!(driver.run_seconds(2).await, "");
+    (driver.gateways[0].is_running, driver.has_earlier_gateway) = (false, true);
+    assert_eq!(driver.run_seconds(60).await, "");
+    driver.set_homes_silent(false);
+    assert_eq!(driver.run_seconds(20).await, "raised message_failed, cleared message_failed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn partner_of_an_earlier_release_hides_no_fault_of_a_paused_gateway() {
+    let mut driver = Driver::start(&[Some(1)]).await;
+    driver.has_earlier_gateway = true;
+    driver.add_alarm(0, "rtu-0", LanDown, "");
+    assert_eq!(driver.run_seconds(30).await, "raised lan_down");
+    driver.gateways[0].is_running = false;
+    assert_eq!(driver.run_seconds(290).await, "");
+    // The partner may by now be one of two gateways of its release.
+    assert_eq!(driver.run_seconds(30).await, "cleared lan_down");
+    driver.gateways[0].is_running = true;
+    assert_eq!(driver.run_seconds(30).await, "raised lan_down");
+    driver.add_alarm(0, "rtu-0", LanUp, "");
+    assert_eq!(driver.run_seconds(10).await, "cleared lan_down");
+}
+
+#[tokio::test(start_paused = true)]
+async fn device_that_both_gateways_of_a_pair_miss_has_one_alarm_until_both_find_it() {
+    for indices in [[0, 1], [1, 0]] {
+        let mut driver = Driver::start(&[Some(1), Some(2)]).await;
+        (0..2).for_each(|index| driver.add_alarm(index, "trip-0", DeviceSilent, BLOCK));
+        assert_eq!(driver.run_seconds(10).await, "raised device_silent");
+        for (index, expected) in indices.into_iter().zip(["", "cleared device_silent"]) {
+            driver.add_alarm(index, "trip-0", DeviceFound, BLOCK);
+            assert_eq!(driver.run_seconds(10).await, expected);
+        }
+    }
 }
