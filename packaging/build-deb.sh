@@ -21,6 +21,7 @@ install -D -s -t "$root/usr/bin" $binary target/release/flatwired
 for unit in packaging/systemd/*.service; do
     cat packaging/systemd/hardening.conf "$unit" | install_file "usr/lib/systemd/system/${unit##*/}"
 done
+install_file usr/lib/systemd/system/flatwire-gateway-block.path <packaging/systemd/flatwire-gateway-block.path
 install_file usr/lib/sysusers.d/flatwire.conf <packaging/systemd/sysusers.conf
 install_file usr/lib/sysctl.d/30-flatwire.conf <packaging/systemd/sysctl.conf
 install -D -m 644 -t "$root/usr/share/snmp/mibs" packaging/snmp/FLATWIRE-MIB.txt

@@ -32,6 +32,7 @@ run_suite() {
         systemd-analyze verify --man=no "$unit"
         systemd-analyze security --offline=true --threshold=25 "$unit" | tail -1
     done
+    systemd-analyze verify --man=no /usr/lib/systemd/system/flatwire-gateway-block.path
     run_demo /usr/bin/flatwire
 
     cp -r "$suite_directory/bin" "$work_directory"

@@ -5,6 +5,8 @@
 //! device while that exists. The main table gets a copy of the latter, from which a routing daemon can announce it.
 //!
 //! Below cluster version 4, the `unreachable` routes are in the main table instead, where release 0.12.0 outranks them.
+//!
+//! A gateway without `CAP_NET_ADMIN` leaves its list in a request file, which makes a privileged unit apply it.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
@@ -36,18 +38,55 @@ const UNREACHABLE_METRIC: u32 = 2;
 /// That of a block in the main table.
 const REVERTIBLE_METRIC: u32 = 0x7fff_88b8;
 
+/// That of the list which the gateway may not apply itself. `flatwire-gateway-block.path` watches for the file.
+const REQUEST_EXTENSION: &str = "prefixes-request";
+/// That of the latest request which has been taken.
+const TAKEN_REQUEST_EXTENSION: &str = "prefixes-applied";
+
 /// The cause for each prefix whose routes or rules the kernel has refused.
 pub(crate) type RouteErrors = BTreeMap<IpNet, String>;
 
-/// Blocks the prefixes that the gateway with `config_file` has stored. It is meant for a boot, before the network is up.
-pub fn block_stored_prefixes(config_file: &Path) -> anyhow::Result<()> {
-    let list = BlockList::read(&get_state_path(config_file, BLOCK_LIST_EXTENSION))?;
-    if !list.prefixes.is_empty()
-        && let Some(cause) = apply_list(&list, &list, &[])?.into_values().next()
-    {
-        bail!(cause);
+#[derive(Default)]
+struct UpdateResult {
+    errors: RouteErrors,
+    /// Whether an addition or a removal has failed for lack of `CAP_NET_ADMIN`.
+    is_denied: bool,
+}
+
+impl UpdateResult {
+    fn check_permission<T>(&mut self, result: io::Result<T>) -> io::Result<T> {
+        result
+            .inspect_err(|error| self.is_denied |= error.kind() == io::ErrorKind::PermissionDenied)
     }
-    Ok(())
+}
+
+/// Blocks the prefixes that the gateway with `config_file` has stored. It is meant for a boot, before the network
+/// is up, and for a request of that gateway, which also frees the prefixes that only the previous request had.
+pub fn block_stored_prefixes(config_file: &Path) -> anyhow::Result<()> {
+    let [stored_path, request_path, taken_path] =
+        [BLOCK_LIST_EXTENSION, REQUEST_EXTENSION, TAKEN_REQUEST_EXTENSION]
+            .map(|extension| get_state_path(config_file, extension));
+    let previous = BlockList::read(&taken_path);
+    // A request that arrives from now on starts the unit again.
+    let (list, previous) = match std::fs::rename(&request_path, &taken_path) {
+        Ok(()) => {
+            let list = BlockList::read(&taken_path)?;
+            let previous = previous.ok().filter(|previous| !previous.prefixes.is_empty());
+            (list.clone(), previous.unwrap_or(list))
+        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            let list = BlockList::read(&stored_path)?;
+            if list.prefixes.is_empty() {
+                return Ok(());
+            }
+            (list.clone(), list)
+        }
+        Err(error) => bail!("cannot take the request {request_path:?}: {error}"),
+    };
+    match apply_list(&list, &previous, &[])?.errors.into_values().next() {
+        Some(cause) => bail!(cause),
+        None => Ok(()),
+    }
 }
 
 pub(crate) struct PeerRoutes {
@@ -57,6 +96,8 @@ pub(crate) struct PeerRoutes {
     control_addresses: Vec<IpNet>,
     stored_list: BlockList,
     applied_list: BlockList,
+    /// The content of the request file, if this process has written it.
+    requested_list: Option<BlockList>,
 }
 
 impl PeerRoutes {
@@ -80,7 +121,7 @@ impl PeerRoutes {
         let addresses = relays.chain(config.redundancy.iter().map(|pair| pair.partner));
         let control_addresses = addresses.map(|address| address.ip().into()).collect();
         let path = config.block_list_file.clone();
-        Ok(Self { table, path, control_addresses, stored_list, applied_list })
+        Ok(Self { table, path, control_addresses, stored_list, applied_list, requested_list: None })
     }
 
     pub(crate) fn get_table(&self) -> u32 {
@@ -110,10 +151,10 @@ impl PeerRoutes {
         let is_revertible = (alarms.get_cluster_version())
             .map_or(self.applied_list.is_revertible, |version| version < ClusterVersion::V4);
         let list = BlockList { table: self.table, prefixes, exemptions, is_revertible };
-        let mut errors = apply_list(&list, &self.applied_list, services)?;
-        if !errors.is_empty() {
+        let mut result = apply_list(&list, &self.applied_list, services)?;
+        if !result.errors.is_empty() {
             // A device or an address may have gone during the first attempt.
-            errors = apply_list(&list, &self.applied_list, services)?;
+            result = apply_list(&list, &self.applied_list, services)?;
         }
         if list != self.stored_list {
             match list.write(&self.path) {
@@ -121,8 +162,29 @@ impl PeerRoutes {
                 Err(error) => alarms.raise(AlarmKind::DeviceError, error),
             }
         }
+        if let Err(error) = self.update_request(&list, result.is_denied) {
+            alarms.raise(AlarmKind::DeviceError, error);
+        }
         self.applied_list = list;
-        Ok(errors)
+        Ok(result.errors)
+    }
+
+    /// Leaves `list` for the privileged unit once the kernel has denied a change.
+    fn update_request(&mut self, list: &BlockList, is_denied: bool) -> anyhow::Result<()> {
+        let path = self.path.with_extension(REQUEST_EXTENSION);
+        let must_write = match &self.requested_list {
+            // The unit may still be applying the previous list.
+            Some(requested) => requested != list || is_denied && !path.exists(),
+            None => is_denied,
+        };
+        if must_write {
+            list.write(&path)?;
+            self.requested_list = Some(list.clone());
+        } else if self.requested_list.is_none() && path.exists() {
+            // That of an earlier process would outrank the stored list at the next boot.
+            let _ = std::fs::remove_file(&path);
+        }
+        Ok(())
     }
 
     fn list_exemptions(
@@ -184,7 +246,7 @@ fn apply_list(
     list: &BlockList,
     previous: &BlockList,
     services: &[&Subnets],
-) -> io::Result<RouteErrors> {
+) -> io::Result<UpdateResult> {
     let blocks = list.prefixes.iter().map(|&destination| Route {
         table: if list.is_revertible { MAIN_TABLE } else { list.table },
         destination,
@@ -198,7 +260,10 @@ fn apply_list(
         HashSet::<_>::from_iter(expected.iter().filter_map(|route| route.interface_index));
     let mut missing = HashSet::<_>::from_iter(expected.iter().cloned());
     let mut obsolete_blocks = Vec::new();
-    let delete_route = |message| drop(send_request(RouteNetlinkMessage::DelRoute(message), 0));
+    let mut result = UpdateResult::default();
+    let delete_route = |result: &mut UpdateResult, message| {
+        drop(result.check_permission(send_request(RouteNetlinkMessage::DelRoute(message), 0)))
+    };
     for (route, message) in list_routes()? {
         let is_copy = route.table == MAIN_TABLE
             && route.metric == TUNNEL_METRIC
@@ -209,30 +274,34 @@ fn apply_list(
                 && [list, previous].iter().any(|list| list.prefixes.contains(&route.destination));
         if is_owned && !missing.remove(&route) {
             // A changed prefix may overlap its predecessor, which must cover it until it has a route.
-            if is_block(&route) { obsolete_blocks.push(message) } else { delete_route(message) }
+            if is_block(&route) {
+                obsolete_blocks.push(message)
+            } else {
+                delete_route(&mut result, message)
+            }
         }
     }
-    let mut errors = RouteErrors::new();
     for route in expected.iter().filter(|route| missing.contains(route)) {
         let request = RouteNetlinkMessage::NewRoute(route.to_message());
         // Another program's route may have the place of the copy, which forwards nothing.
-        if let Err(error) = send_request(request, NLM_F_CREATE | NLM_F_EXCL)
+        if let Err(error) =
+            result.check_permission(send_request(request, NLM_F_CREATE | NLM_F_EXCL))
             && (route.table != MAIN_TABLE || is_block(route))
         {
             let prefix = route.destination;
             let cause = format!("cannot add a route to {prefix}, which requires CAP_NET_ADMIN");
-            errors.insert(prefix, format!("{cause}: {error}"));
+            result.errors.insert(prefix, format!("{cause}: {error}"));
         }
     }
     for is_ipv4 in [true, false] {
-        let result = update_rules(is_ipv4, list, previous).context("cannot add a policy rule");
-        if let Err(error) = result {
+        let update = result.check_permission(update_rules(is_ipv4, list, previous));
+        if let Err(error) = update.context("cannot add a policy rule") {
             let prefixes = list.prefixes.iter().filter(|prefix| prefix.addr().is_ipv4() == is_ipv4);
             for &prefix in prefixes {
-                errors.entry(prefix).or_insert(format!("{error:#}"));
+                result.errors.entry(prefix).or_insert(format!("{error:#}"));
             }
         }
     }
-    obsolete_blocks.into_iter().for_each(delete_route);
-    Ok(errors)
+    obsolete_blocks.into_iter().for_each(|message| delete_route(&mut result, message));
+    Ok(result)
 }

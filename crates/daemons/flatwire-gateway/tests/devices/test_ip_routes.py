@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import signal
 import subprocess
 import tempfile
@@ -13,9 +14,10 @@ from conftest import SERVICE
 from inventory_cluster import InventoryCluster
 from routed_site import Host, Router, Site
 from test_ip import Sites, sites  # noqa: F401
+from test_known_issues import KnownIssueError
 from test_services import FORECAST
 
-from testbed import FLATWIRE, format_table, wait_until
+from testbed import FLATWIRE, Gateway, format_table, wait_until
 
 PEER_ADDRESSES = ["10.2.0.2", "fd00:2::2"]
 
@@ -161,6 +163,64 @@ def test_prefixes_of_a_row_stay_blocked_across_a_boot_until_the_row_is_removed()
         services.write_text(header + other_row)
         cluster.publish_inventory()
         wait_until(lambda: find_exits(booted.router) == {"wan"})
+
+
+def start_unprivileged_gateway(
+    stack: contextlib.ExitStack,
+) -> tuple[InventoryCluster, Router, Gateway]:
+    """Start a gateway without CAP_NET_ADMIN, and wait until it has failed to run an IP row."""
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    cluster = InventoryCluster(directory, FORECAST, 10)
+    stack.callback(cluster.close)
+    (directory / "inventory/services.csv").write_text(
+        "name,profile,source,destinations,source_prefixes,destination_prefixes,deadline_ms\n"
+        "other,ip,west,east,10.4.0.0/24,10.3.0.0/24,4000\n"
+        "office,ip,west,east,10.1.0.0/24;fd00:1::/64,10.2.0.0/24;fd00:2::/64,4000\n"
+    )
+    cluster.start_nodes()
+    cluster.publish_inventory()
+    router = Site(stack, "west", 1).router
+    add_default_routes(router)
+    prefix = [*router.prefix, "setpriv", "--bounding-set=-net_admin"]
+    gateway = Gateway(cluster, "west", "", *prefix, host=router.monitor_ip)
+    stack.callback(gateway.close)
+    gateway.read_alarm("device_error", "CAP_NET_ADMIN")
+    return cluster, router, gateway
+
+
+def test_packaged_unit_blocks_and_frees_the_prefixes_of_a_gateway_without_the_capability() -> (
+    None
+):
+    units = Path(__file__).parents[5] / "packaging/systemd"
+    watch = (units / "flatwire-gateway-block.path").read_text()
+    [extension] = re.findall(r"PathExists=/var/lib/flatwire-gateway/gateway(.*)", watch)
+    command = (units / "flatwire-gateway-block.service").read_text()
+    [arguments] = re.findall(r"ExecStart=/usr/bin/flatwired (.*)", command)
+    with contextlib.ExitStack() as stack:
+        cluster, router, gateway = start_unprivileged_gateway(stack)
+
+        def has_exit(expected: str) -> bool:
+            """Do what the path unit does, and then look up the route."""
+            if gateway.config_file.with_suffix(extension).exists():
+                option = f"--config={gateway.config_file}"
+                router.run_command(FLATWIRE, *arguments.split(), option)
+            return find_exits(router) == {expected}
+
+        wait_until(lambda: has_exit("none"))
+        router.run_ip("route flush type unreachable table all")
+        wait_until(lambda: has_exit("none"))
+        services = cluster.directory / "inventory/services.csv"
+        services.write_text(services.read_text().partition("office")[0])
+        cluster.publish_inventory()
+        wait_until(lambda: has_exit("wan"))
+
+
+@pytest.mark.xfail(reason="known issue 11.5", raises=KnownIssueError, strict=True)
+def test_gateway_without_the_capability_or_the_unit_blocks_the_prefixes() -> None:
+    with contextlib.ExitStack() as stack:
+        _, router, _ = start_unprivileged_gateway(stack)
+        if find_exits(router) != {"none"}:
+            raise KnownIssueError("the default route carries the peer's prefixes")
 
 
 def test_lost_address_holds_lan_down_and_its_return_restores_the_source(
