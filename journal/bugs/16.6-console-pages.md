@@ -14,3 +14,13 @@ A model tester found each of these once. The page's tests are in `tests/browser/
 | A run's report had refused flows and lost protection only in tables | No sentence stated them | One follows the headline (`refused_flows_and_lost_protection_follow_the_headline`) |
 
 **Cost.** A circuit that has been rerouted and is faulted is found by its planned relays. The count of a relay that does not report can include trips that have since left the window, until the flow's last one has.
+
+## The routes of a repair
+
+**Fix.** With a relay or link in the search, the console asks the leader about each of the first 16 failing circuits that match the other conditions. One scan step with the circuit's name, from just before its identifier, returns one row or none.
+`faulted_circuit_is_found_by_the_routes_of_its_repair` shows it.
+
+**Cost.** About 300 bytes for each circuit, so at most 5 kB for a search, or 1.6 s of the browsers' default rate. Both figures are estimates from the encoding.
+
+**Open.** Further circuits still go by their planned routes: 1,000 would take 100 s of that rate, and blank the page. The whole fix is a list of flows in the leader's filter, which is a new format.
+`any_number_of_faulted_circuits_is_found_by_the_routes_of_their_repairs` is the expected failure.

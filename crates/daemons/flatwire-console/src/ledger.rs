@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use flatwire_control::activity::ActivityReport;
 use flatwire_control::monitor::{
-    FlowDetail, FlowScan, FlowScanResult, LinkReservation, MAX_FLOW_ROW_COUNT,
+    FlowDetail, FlowFilter, FlowRow, FlowScan, FlowScanResult, LinkReservation, MAX_FLOW_ROW_COUNT,
     MAX_RESERVATION_COUNT, MonitorReply, MonitorRequest,
 };
 use flatwire_model::{FlowId, PlannerId};
@@ -33,6 +33,24 @@ impl<O: Overlay> LedgerClient<'_, O> {
             scan.cursor = result.next_cursor;
             // Later steps send only the rows that would displace one of a full page.
             scan.before_rank = result.rows.get(MAX_FLOW_ROW_COUNT - 1).map(|row| row.rank);
+        }
+    }
+
+    /// Returns the row of the flow that `row` describes, if `filter` matches its present routes.
+    pub(crate) async fn match_flow(
+        &self,
+        row: &FlowRow,
+        filter: FlowFilter,
+    ) -> Result<Option<FlowRow>> {
+        let flow = row.rank.flow;
+        let filter = FlowFilter { name: Some(row.name.clone()), ..filter };
+        let scan =
+            FlowScan { filter, cursor: flow.0.checked_sub(1).map(FlowId), ..FlowScan::default() };
+        match self.send_request(MonitorRequest::ScanFlows(scan)).await? {
+            MonitorReply::Flows(step) => {
+                Ok(step.rows.into_iter().find(|row| row.rank.flow == flow))
+            }
+            _ => bail!(UNEXPECTED_REPLY),
         }
     }
 

@@ -237,7 +237,8 @@ impl Overlay for SyntheticOverlay {
         let connectivity = Connectivity::new(&self.network, RelayId(0), self.list_down_links());
         let reply = match request {
             MonitorRequest::ScanFlows(scan) => {
-                let first_index = scan.cursor.map_or(0, |flow| flow.to_index() + 1);
+                let first_index =
+                    self.grants.partition_point(|grant| Some(grant.flow) <= scan.cursor);
                 let grants = self.grants[first_index..].iter().map(Arc::as_ref);
                 MonitorReply::Flows(scan.scan_grants(&self.network, grants, &connectivity).into())
             }

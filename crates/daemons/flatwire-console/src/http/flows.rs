@@ -18,7 +18,7 @@ use flatwire_model::{
     RelayId,
 };
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared, join_all};
+use futures_util::future::{BoxFuture, Shared, join_all, try_join_all};
 use jiff::{SignedDuration, Timestamp};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -32,6 +32,8 @@ use crate::store::Store;
 
 /// Most distinct queries in progress.
 const MAX_PENDING_QUERY_COUNT: usize = 8;
+/// Most failing circuits whose present routes the leader checks for one search. Each takes about 300 bytes.
+const MAX_CHECKED_CIRCUIT_COUNT: usize = 16;
 const CACHE_DURATION: Duration = Duration::from_secs(2);
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const HISTORY_DURATION: SignedDuration = SignedDuration::from_hours(24);
@@ -179,6 +181,7 @@ impl<O: Overlay> FlowService<O> {
         let filter = scan.filter.clone();
         let result =
             self.query_ledger(|ledger| async move { ledger.search_flows(scan).await }).await?;
+        let failing_rows = self.search_failing_routes(&filter).await?;
         let store = self.context.store.read();
         let describe_rows =
             |rows: &[FlowRow]| Value::from_iter(rows.iter().map(|row| describe_row(&store, row)));
@@ -187,8 +190,35 @@ impl<O: Overlay> FlowService<O> {
             "match_count": match_count,
             "rows": describe_rows(&result.rows),
             "text": filter.text,
-            "failing_rows": describe_rows(&search_failing_circuits(&store, filter)),
+            "failing_rows": describe_rows(&failing_rows),
         })))
+    }
+
+    /// Like [`search_failing_circuits`], but the leader applies a relay or link to the routes of the first
+    /// circuits, since a repair may have replaced the planned ones.
+    async fn search_failing_routes(&self, filter: &FlowFilter) -> Result<Vec<FlowRow>, HttpError> {
+        let search_circuits = |filter| search_failing_circuits(&self.context.store.read(), filter);
+        let mut rows = search_circuits(filter.clone());
+        if filter.relay.is_none() && filter.link.is_none() {
+            return Ok(rows);
+        }
+        let mut candidates =
+            search_circuits(FlowFilter { relay: None, link: None, ..filter.clone() });
+        candidates.truncate(MAX_CHECKED_CIRCUIT_COUNT);
+        rows.retain(|row| candidates.iter().all(|other| other.rank.flow != row.rank.flow));
+        let network = self.context.store.read().network.clone();
+        let queries = candidates.iter().map(|row| {
+            let source = Some(get_endpoint_name(&network, row.source));
+            let filter = FlowFilter {
+                source,
+                relay: filter.relay,
+                link: filter.link,
+                ..FlowFilter::default()
+            };
+            self.query_ledger(move |ledger| async move { ledger.match_flow(row, filter).await })
+        });
+        let matches = try_join_all(Vec::from_iter(queries)).await?;
+        Ok(matches.into_iter().flatten().chain(rows).collect())
     }
 
     async fn describe_flow(self: Arc<Self>, flow: FlowId) -> Reply {
@@ -354,6 +384,8 @@ mod tests {
     use flatwire_management::CircuitStatus;
 
     use super::*;
+    use crate::DEFAULT_MAX_RATE_KBPS;
+    use crate::rate_limit::RateLimits;
     use crate::tests::{create_context, start_collector};
 
     #[tokio::test(start_paused = true)]
@@ -383,5 +415,62 @@ mod tests {
             let rows = search_failing_circuits(&context.store.read(), filter);
             assert_eq!(Vec::from_iter(rows.into_iter().map(|row| row.name)), expected);
         }
+    }
+
+    /// Returns how many of `circuit_count` faulted circuits without planned routes a search finds at their ingresses.
+    async fn count_repaired_circuits(circuit_count: usize) -> usize {
+        let mut overlay = create_context(24, circuit_count as u64).overlay.clone();
+        let mut network = Network::clone(&overlay.network);
+        network.circuits.set_circuits(overlay.grants.iter().map(|grant| grant.to_circuit()));
+        let entries = network.circuits.get_entries().iter();
+        let mut grants = Vec::from_iter(
+            entries.map(|entry| Arc::new(entry.to_circuit().into_grant(entry.flow))),
+        );
+        grants.sort_by_key(|grant| grant.flow);
+        overlay.grants = grants.clone().into();
+        let context = Arc::new(Context::new(overlay, RateLimits::new(DEFAULT_MAX_RATE_KBPS)));
+        let mut planned_grants = Vec::from_iter(grants.iter().map(|grant| (**grant).clone()));
+        for grant in &mut planned_grants {
+            let (source, name) = (grant.spec.source, grant.name.clone());
+            let (state, cause) = (CircuitState::Faulted, String::new());
+            let status = CircuitStatus { source, name, state, cause, age_ns: 0, routes: None };
+            for &home in &network.get_endpoint(source).home_relays {
+                let circuits = &mut context.overlay.state.lock().unavailable_circuits;
+                circuits
+                    .entry(network.get_relay(home).name.clone())
+                    .or_default()
+                    .push(status.clone());
+            }
+            grant.legs.iter_mut().for_each(|leg| leg.routes.clear());
+        }
+        network.circuits = context.overlay.network.circuits.clone();
+        network.circuits.set_circuits(planned_grants.iter().map(|grant| grant.to_circuit()));
+        let identity = flatwire_model::NetworkIdentity::from_number(network.version);
+        context.overlay.state.lock().local_version = Some((identity, network));
+        start_collector(&context);
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let (queries, histories) = Default::default();
+        let service = FlowService { context: context.clone(), queries, histories };
+        let mut found_count = 0;
+        for grant in grants.iter() {
+            let relay = Some(grant.legs[0].routes[0].ingress);
+            let filter = FlowFilter { is_impaired: true, relay, ..FlowFilter::default() };
+            let rows = service.search_failing_routes(&filter).await.unwrap();
+            found_count += rows.iter().filter(|row| row.rank.flow == grant.flow).count();
+            let filter = FlowFilter { relay: Some(RelayId(24)), ..filter };
+            assert_eq!(service.search_failing_routes(&filter).await.unwrap(), []);
+        }
+        found_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn faulted_circuit_is_found_by_the_routes_of_its_repair() {
+        assert_eq!(count_repaired_circuits(16).await, 16);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue 16.6")]
+    async fn any_number_of_faulted_circuits_is_found_by_the_routes_of_their_repairs() {
+        assert_eq!(count_repaired_circuits(17).await, 17, "known issue 16.6");
     }
 }
