@@ -256,6 +256,11 @@ impl Alarms {
         }
     }
 
+    /// Sets the metric `flow_state` without an alarm.
+    pub(crate) fn record_closed_flow(&self, flow: &str) {
+        self.flow_states.get_or_create(&[("service", flow.into())]).set(2);
+    }
+
     pub(crate) fn set_health(&self, flow: &str, is_healthy: bool) {
         self.health_states.get_or_create(&[("service", flow.into())]).set(is_healthy.into());
     }

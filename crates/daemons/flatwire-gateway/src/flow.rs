@@ -21,9 +21,12 @@ use crate::handover::PacketGate;
 use crate::message::ServiceId;
 use crate::uplink::{append_frame_identity, describe_failures};
 
+const CLOSED_CAUSE: &str = "the flow was closed";
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The same while the old flow carries the traffic.
 const OUTDATED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// How long after its relays the gateway may get the version that has removed a circuit and its rows.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often the gateway looks for the circuit of a new version.
 const CIRCUIT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -151,9 +154,28 @@ impl OutgoingFlow {
         loop {
             let flow_closed = self.flow_closed.notified();
             if self.get_open_sender().is_none() {
-                return self.raise_alarm(AlarmKind::FlowUnavailable, "the flow was closed");
+                return;
             }
             flow_closed.await;
+        }
+    }
+
+    async fn report_close(&self) {
+        self.wait_for_close().await;
+        self.raise_alarm(AlarmKind::FlowUnavailable, CLOSED_CAUSE);
+    }
+
+    /// Reports each circuit that stays closed. The version that closes one may also remove its rows, and this task with them.
+    async fn report_closed_circuits(&self) {
+        let mut senders = self.sender.subscribe();
+        while senders.wait_for(Option::is_some).await.is_ok() {
+            self.wait_for_close().await;
+            senders.mark_unchanged();
+            self.alarms.record_closed_flow(&self.get_group().name);
+            if timeout(REMOVAL_TIMEOUT, senders.changed()).await.is_err() {
+                self.raise_alarm(AlarmKind::FlowUnavailable, CLOSED_CAUSE);
+                let _ = senders.changed().await;
+            }
         }
     }
 
@@ -206,7 +228,9 @@ impl OutgoingFlow {
         };
         let detail =
             append_frame_identity(format_args!("a message of the partner: {cause}"), &payload);
-        let device = name_publisher(&payload).unwrap_or_else(|| self.device.clone());
+        let publisher =
+            self.get_group().restore_frame(&payload).and_then(|frame| name_publisher(&frame));
+        let device = publisher.unwrap_or_else(|| self.device.clone());
         self.alarms.raise_for_device(&self.get_group().name, kind, device, detail);
     }
 
@@ -219,7 +243,7 @@ impl OutgoingFlow {
         match &*self.get_group() {
             ServiceGroup { flow: None, .. } => {}
             ServiceGroup { name, is_published: true, .. } => {
-                self.follow_circuit(&client, name).await
+                tokio::join!(self.follow_circuit(&client, name), self.report_closed_circuits());
             }
             ServiceGroup { name, flow: Some(options), .. } => {
                 self.request_flow(&client, name, options).await
@@ -278,14 +302,14 @@ impl OutgoingFlow {
             // The interval starts now, so a flow that closes after it is opened again at once.
             let retry_timer = sleep(RETRY_INTERVAL);
             match (result, self.get_open_sender()) {
-                (Ok(()), _) => self.wait_for_close().await,
+                (Ok(()), _) => self.report_close().await,
                 (Err(error), None) => self.raise_alarm(AlarmKind::FlowUnavailable, error),
                 (Err(_), Some(sender)) if has_options(&sender, options) => {}
                 (Err(error), Some(_)) => {
                     let detail =
                         format!("the flow keeps its old parameters; the new ones: {error}");
                     self.raise_alarm(AlarmKind::FlowOutdated, detail);
-                    let _ = timeout(OUTDATED_RETRY_INTERVAL, self.wait_for_close()).await;
+                    let _ = timeout(OUTDATED_RETRY_INTERVAL, self.report_close()).await;
                     continue;
                 }
             }

@@ -72,6 +72,19 @@ impl ServiceGroup {
         Ok((find_row(id).map_or(id, |service| service.id), body))
     }
 
+    /// Returns the GOOSE frame that a gateway of this endpoint has sent as `message`, unless its row is unknown.
+    pub(crate) fn restore_frame(&self, message: &Bytes) -> Option<Bytes> {
+        match Message::decode(message)? {
+            Message::Frame(frame) => Some(frame),
+            Message::RowFrame(id, rest) => {
+                let service = &self.services[*self.row_indices.get(&id)?];
+                let Device::Goose { filter, .. } = &service.device else { return None };
+                Some([&filter.groups.first()?[..HEADER_BYTES], &rest].concat().into())
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the service for a `frame` that names none. Fails if that could be for either of two LANs.
     fn match_frame(&self, frame: &[u8]) -> anyhow::Result<ServiceId> {
         let mut matches = self.services.iter().filter(|service| service.takes_frame(frame));

@@ -272,6 +272,7 @@ mod tests {
         for service in &source.services {
             let message = Message::RowFrame(service.row_id.unwrap(), frame.slice(HEADER_BYTES..));
             assert_eq!(message.clone().encode().len(), frame.len());
+            assert_eq!(source.restore_frame(&message.clone().encode()).as_ref(), Some(&frame));
             assert_eq!(destination.select_service(message).unwrap(), (service.id, frame.clone()));
         }
         assert!(destination.select_service(Message::Frame(frame.clone())).is_err());

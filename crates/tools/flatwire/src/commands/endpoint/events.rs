@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::ensure;
+use flatwire_config::SignedNetwork;
 use flatwire_management::ServiceHistory;
 use flatwire_relay::event_log::{EventCursor, EventQuery, EventRow, EventStream, read_event_page};
 use jiff::Timestamp;
@@ -59,10 +61,16 @@ pub(crate) async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCo
     };
     let query = EventQuery { since, until, flow: flow.clone(), ..EventQuery::new(stream) };
     let mut queries = Vec::new();
-    if let Some(flow) =
-        flow.as_ref().filter(|_| stream != EventStream::Changes && state_directory.is_none())
-    {
-        let network = client.get_network().await?;
+    let service_name = flow.as_ref().filter(|_| stream != EventStream::Changes);
+    let network = match (service_name, &state_directory) {
+        (None, _) => None,
+        (Some(_), None) => Some(Arc::new(client.get_network().await?)),
+        // The events of a damaged or partly copied directory stay readable.
+        (Some(_), Some(directory)) => SignedNetwork::read(&directory.join("network.toml"))
+            .ok()
+            .map(|signed| signed.get_network().clone()),
+    };
+    if let Some((flow, network)) = service_name.zip(network.as_ref()) {
         let service = network.services.iter().find(|service| service.name == *flow);
         let periods = ServiceHistory::fetch(flow, since, fetch_page).await?.list_periods(service);
         let is_circuit = service.is_none_or(|service| service.flow != *flow)
@@ -89,8 +97,10 @@ pub(crate) async fn export_events(arguments: Arguments) -> anyhow::Result<ExitCo
             next = page.next;
         }
     }
-    if let Some(flow) = flow.filter(|_| state_directory.is_some() && !has_flow_row) {
-        eprintln!("no event of flow {flow:?}; only a running relay finds the flow of a service");
+    if let Some(flow) = service_name.filter(|_| network.is_none() && !has_flow_row) {
+        eprintln!(
+            "no event of flow {flow:?}; finding the flow of a service requires the directory's network.toml"
+        );
     }
     writer.flush()?;
     Ok(ExitCode::SUCCESS)
