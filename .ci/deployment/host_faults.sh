@@ -17,10 +17,10 @@ expect_link_fault() {
     wait_until status_matches north-1 '^center-1 +(Connecting|Silent|OneWay)'
 }
 
-# A state other than "ready" alone would mention the faults.
+# A state other than "ready" alone would mention the faults. The suffix is due to the gateway, which has no proxy.
 expect_recovery() {
     wait_until status_matches north-1 '^center-1 +InService'
-    wait_until status_matches north-1 '^relay north-1: ready(; its links can reveal its load)?$'
+    wait_until status_matches north-1 '^relay north-1: ready; its links can reveal its load$'
 }
 
 # Succeeds if the host $1 fails to send a foreign packet on wan0, which its firewall then counts.

@@ -70,7 +70,7 @@ check_interface_stacks() {
     wait_until status_matches center-1 '^fault: link to north-1, interface: the peer of wan0 is in the bridge bridge0'
     run_ip_commands 'link delete bridge0' 'address add 10.1.0.2/30 dev wan0'
     expect_recovery
-    wait_until status_matches center-1 '^relay center-1: ready(; its links can reveal its load)?$'
+    wait_until status_matches center-1 '^relay center-1: ready; its links can reveal its load$'
 
     echo "--- The interface's MTU is below the cells, and two links share its port"
     run_ip_commands 'link set wan0 mtu 500'

@@ -21,6 +21,8 @@ from record import select_events
 
 WEST, EAST = GATEWAY_HOMES
 CLIENT_COUNT = 3
+# Exceeds the 10 s after which an idle client loses its turn.
+STARVATION_TIMEOUT_S = 12
 # The address to which each kind of device replies, and whether its datagrams have a Modbus header.
 DEVICE_KINDS = {
     "source-port": ("source-port", False),
@@ -124,20 +126,41 @@ def poll_device(
                         break
 
 
-def wait_for_replies(cluster: Cluster) -> None:
+def list_clients(is_exclusive: bool) -> set[str]:
     """A device whose replies show their addressee neither by port nor by header serves one client at a time."""
-    start = time.monotonic()
-    expected = set(DEVICE_KINDS)
-    for name, (kind, is_modbus) in DEVICE_KINDS.items():
-        if kind == "source-port" or is_modbus:
-            expected.update(f"{name}/{index}" for index in range(CLIENT_COUNT))
+    return {
+        f"{name}/{index}"
+        for name, (kind, is_modbus) in DEVICE_KINDS.items()
+        if is_exclusive == (kind != "source-port" and not is_modbus)
+        for index in range(CLIENT_COUNT)
+    }
+
+
+def list_answered_clients(cluster: Cluster, start: float) -> set[str]:
+    replies = select_events(cluster.record.read_events(), "udp_reply")
+    return {event["client"] for event in replies if event["time"] > start}
+
+
+def wait_for_replies(cluster: Cluster) -> None:
+    """Wait for a reply of each device, and for one to each client that need not exclude the others."""
+    start, expected = time.monotonic(), list_clients(False) | set(DEVICE_KINDS)
 
     def list_unanswered_clients() -> list[str]:
-        replies = select_events(cluster.record.read_events(), "udp_reply")
-        clients = {event["client"] for event in replies if event["time"] > start}
+        clients = list_answered_clients(cluster, start)
         return sorted(expected - clients - {name.split("/")[0] for name in clients})
 
     wait_until_empty(list_unanswered_clients)
+
+
+def check_exclusive_clients(cluster: Cluster) -> None:
+    """The expected failure of known issue GU1: every client of the other devices must get a reply too."""
+    start = time.monotonic()
+    time.sleep(STARVATION_TIMEOUT_S)
+    starved = sorted(list_clients(True) - list_answered_clients(cluster, start))
+    assert starved, (
+        "known issue GU1 is fixed; let wait_for_replies wait for all clients"
+    )
+    print(f"expected failure, known issue GU1: no reply for {starved}", flush=True)
 
 
 def plan_udp_polls(cluster: Cluster) -> Plan:
@@ -165,6 +188,7 @@ def plan_udp_polls(cluster: Cluster) -> Plan:
                 yield Fault(f"{method} {nodes}", duration_s=duration_s)
                 undo_fault()
                 wait_for_replies(cluster)
+        check_exclusive_clients(cluster)
         yield None
 
 

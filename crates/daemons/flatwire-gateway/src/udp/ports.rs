@@ -359,6 +359,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue 20.3")]
+    fn partner_without_a_page_opens_the_same_ports() {
+        let [table, partner] = [(); 2].map(|()| Arc::<PortTable>::default());
+        let ports = Vec::from_iter((0..256).map(|client| bind_client(&table, client).0));
+        for (client, port) in ports.into_iter().enumerate().rev() {
+            assert_eq!(bind_client(&partner, client).0, port, "known issue 20.3");
+        }
+    }
+
+    #[test]
     fn subscribers_reach_the_file_and_the_partner() {
         let [table, restarted, partner] = [(); 3].map(|()| Arc::<PortTable>::default());
         table.restore_owners(serde_json::from_str("[[61000, 7]]").unwrap());

@@ -227,6 +227,20 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue GU1")]
+    fn client_that_keeps_polling_excludes_no_other() {
+        let (mut requests, start, mut reply_counts) = (Requests::default(), Instant::now(), [0; 2]);
+        for tick in 0..1_200 {
+            let (now, index) = (start + Duration::from_millis(500) * tick, tick as usize % 2);
+            if requests.admit_request(now, CLIENTS[index], &[]) {
+                let is_answered = requests.record_reply(now, &[]) == Ok(Some(CLIENTS[index]));
+                reply_counts[index] += u32::from(is_answered);
+            }
+        }
+        assert_eq!(reply_counts, [600; 2], "known issue GU1");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue GU1")]
     fn reply_after_the_timeout_reaches_no_other_client() {
         let (mut requests, start, [first, second]) = (Requests::default(), Instant::now(), CLIENTS);
         assert!(requests.admit_request(start, first, &[]));

@@ -105,6 +105,19 @@ fn retransmission_is_late_unless_the_answer_shows_a_duplicate() {
     CLASSES.into_iter().for_each(check_retransmission_verdicts);
 }
 
+#[test]
+#[should_panic(expected = "known issue 20.52")]
+fn duplicate_is_not_late_if_the_device_sends_no_d_sack() {
+    let mut harness = Harness::with_class(100, FlowClass::Control);
+    // The device has the first copy, and acknowledges the retransmission at once.
+    let verdict = harness.find_verdict(0, |time_ms| TcpState {
+        has_selective_acknowledgements: true,
+        pure_count: (time_ms >= 200).into(),
+        ..build_open_state(time_ms, 200, 200)
+    });
+    assert_eq!(verdict, None, "known issue 20.52");
+}
+
 fn check_retransmission_verdicts(class: FlowClass) {
     // `delays_ms` has the delay of each earlier payload's acknowledgement.
     for (has_selective_acknowledgements, duplicate_count, delays_ms, answer_ms, is_late) in [
