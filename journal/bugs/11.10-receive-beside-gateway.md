@@ -9,3 +9,12 @@
   `yielding_receiver_is_refused_at_a_home_that_has_never_served_the_protected_one` is the expected failure.
 - **Tried and undone.** Treating any session that the other home had asked about as protected. A query does not state the kind, so one `receive` could no longer replace another while a home is down.
 - **Not built.** `protect_senders` for Python is a new option.
+
+## YR1: refusing every unchecked `receive`
+
+[The patch](../gateway-attempts.patch) refuses a yielding receiver whenever its home has not confirmed it and has no path to the other. The expected failure's receivers then take no trip.
+But `yielding_receiver_that_has_found_no_protected_one_survives_the_loss_of_a_home` gets 0 of 10: no `receive` could start while a home is down, on an endpoint that never had a gateway.
+
+No rule does better, for either half of the trigger. Take a run in which home A is cut off and a gateway then attaches only to A, and one in which A crashes at that time and no gateway exists.
+Home B and `receive` have the same inputs in both, whether `receive` starts before or after the cut, and whether or not B has restarted. If the sender cannot reach A either, so has the sender.
+`receive` therefore takes the trips in both runs or in neither, and the second breaks the promise that one home suffices. Where the sender does reach A, it already prefers the gateway.

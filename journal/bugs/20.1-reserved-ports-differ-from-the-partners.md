@@ -20,3 +20,11 @@ No order-independent rule exists, since the earlier client must keep its port. T
 
 **Fixed in 0.14.0.** From cluster version 5 on, the active gateway sends its reservations to the standby beside its heartbeats: each change with the next heartbeat, and 36 others every 100 ms, which repairs losses.
 The test above is now a regression test. A client that arrives in the last 20 ms before a crash, or before a new standby has heard the table, can still exchange its port; with 250 clients that takes 0.7 s. The cost is ten datagrams a second at a pair with UDP clients.
+
+`partner_without_a_page_opens_the_same_ports` is the expected failure for what remains. These were considered, and none was built:
+
+| Option | Why not |
+|---|---|
+| Hold a client whose port collides until the standby has its page | It needs an acknowledgement, which is a new format, and delays that client's first datagram. It helps neither below version 5 nor a standby that starts later |
+| Refuse the second client of a derived port | The result is the same in any order only if the earlier client can lose its port |
+| An alarm for each collision after a takeover without pages | About half would be false, and each handover below version 5 with 250 clients would raise about seven |

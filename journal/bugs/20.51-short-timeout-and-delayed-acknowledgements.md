@@ -27,3 +27,12 @@ With BBR the timeout also doubles, because `TCP_THIN_LINEAR_TIMEOUTS` needs a fi
 
 No case confirms a late command. A deadline above the device's delay avoids both.
 The fix of 11.9 stays, because that bug was worse: any device could execute a command after its bound, with a confirmation and no alarm.
+
+## 20.52: trusting an immediate acknowledgement
+
+[The patch](../gateway-attempts.patch) takes an immediate acknowledgement for proof of a duplicate until the device has sent a D-SACK. That ends the false alarm of `duplicate_is_not_late_if_the_device_sends_no_d_sack`, the expected failure.
+It also confirms the late command of `retransmission_is_late_unless_the_answer_shows_a_duplicate`, whose first copy was lost, and was rejected.
+
+Without D-SACK and timestamps, no rule does better. A device that had the first copy answers the second at once, and one that lacked it may too: its timer may be due, or it may be in quick-acknowledgement mode.
+The two acknowledgements are equal, so the gateway raises a false alarm in one run or confirms a late command in the other.
+With timestamps, the echoed value can tell them apart. `TCP_INFO` does not give it, so that needs a capture of each connection; it was not built.

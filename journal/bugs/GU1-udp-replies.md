@@ -113,3 +113,17 @@ Another client is admitted if the device has answered with a key before, no opaq
 
 **Tests.** `masters_whose_protocol_names_the_request_get_every_reply`, `no_reply_reaches_another_client_whose_keys_collide` and `test_masters_of_a_device_that_replies_to_a_fixed_port_take_turns`.
 `udp-polls` has two further devices with Modbus headers, for which it waits for all three clients as in 0.12.0. The collector's test again sends each datagram once, and notices a duplicate or a silent loss.
+
+## Turns for opaque datagrams, built and rejected
+
+[The patch](../gateway-attempts.patch) ends a client's turn 10 s after another was first refused, lets the device drain for 10 s, and then serves the other. It misdirects nothing in the random tests.
+Two clients that each poll once a second for 10 minutes get 165 and 160 replies, against 600 and 0 without it. So any second client would cost the production master three quarters of its polls, in gaps of about 30 s.
+
+`client_that_keeps_polling_excludes_no_other` is the expected failure, and `udp-polls` ends with the same one on real processes.
+
+| Trigger that remains | Why no gateway can serve it without a wrong answer |
+|---|---|
+| A polling master excludes the others | B may ask only when nothing for A can still come, by the argument above, and A's polls keep that from happening. So A or B is refused for at least the reply timeout at each change |
+| A datagram over 10 s late | It has the same inputs as a prompt reply to the next client. That holds for every finite timeout, and an infinite one never admits a second client |
+| Several peers that all have `connect` | It has the same inputs as one master that polls several devices, whose replies must all arrive |
+| A reply that spans a restart | This one is not impossible. Storing each request before it is passed on would settle it, at one disk write for each poll, and only without a takeover. Refusing everything for 10 s after a start would too, and loses a stream. Neither was built |

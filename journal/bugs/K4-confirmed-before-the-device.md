@@ -35,3 +35,20 @@ The repeated takeovers with a cut heartbeat path are fixed (`2.14-gateway-pair.m
 
 A model tester found by reading that the standby recorded only frames with a readable `gocbRef`, although the active gateway carries encrypted and malformed ones too. It now records every frame with GOOSE's EtherType.
 The test is `test_takeover_reports_lost_frames_whose_pdu_is_unreadable`.
+
+## A shorter takeover timeout
+
+Heartbeats were replayed with the wake-up delays of the two recordings in `flatwire-host-trace`: 621 host-seconds, whose longest stall is 56 ms.
+
+| Interval | Timeout | False takeovers |
+|---|---|---|
+| 20 ms | 120 ms (today), 80 ms or 60 ms | 0 |
+| 20 ms | 40 ms | 7 |
+| 5 ms | 40 ms | 2 |
+| 5 ms | 30 ms | 6 |
+| 5 ms | 20 ms | 26 |
+
+A frame survives a takeover only if the timeout and its trip together fit its bound of 40 ms. A timeout of 20 ms would replace a healthy gateway every 24 s on those hosts, and reset its TCP connections each time.
+One of 60 ms would halve the loss and not end it, and is hardly above the longest stall of ten minutes. The timeout stays.
+
+The TCP triggers have the same cause as the frames: the data has left the socket, or the peer's window decides. Linux has no call that withdraws a queued packet, and no gateway can withdraw one from a line.

@@ -30,3 +30,16 @@ The fix of [TI1](TI1-goose-loops.md) ignored all outgoing frames there, because 
 - **Not built.** The eBPF filter would give a daemon that parses LAN traffic `CAP_BPF`, and the order needs no further capability.
 - **Open: `PACKET_QDISC_BYPASS`.** Of 10 such frames, a packet socket on the interface got none, and an nftables `egress` chain counted all 10. So the earlier claim that no gateway can see them was too strong.
   A rule in that chain could copy them, but needs `CAP_NET_ADMIN` and a device to copy them to. Linux 5.16 without that capability also still needs a host address.
+
+## Attempts for `PACKET_QDISC_BYPASS`
+
+Each was tried with 10 such frames on a veth pair.
+
+| Attempt | Result |
+|---|---|
+| A packet socket on the interface | 0 frames |
+| An nftables `egress` rule that copies them to a second veth pair | 10 frames. Without `CAP_NET_ADMIN` the kernel refuses the table, and the packaged gateway [must not have that](11.5-peer-prefixes-leave-in-the-clear.md#a-gateway-without-cap_net_admin). Not built into the gateway |
+| An alarm for any socket with the option | `ss -0 -e` shows the same flags with and without it |
+| An alarm from the interface's counter | It counts all 10, but names no group or protocol. Any other program that sets the option would raise the alarm of a failed trip, and the gateway would have to tap every packet that the host sends |
+
+So the fix needs a privileged rule and a device for each interface. A publisher that leaves the option unset needs neither.
