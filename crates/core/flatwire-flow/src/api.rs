@@ -211,8 +211,16 @@ pub struct OutcomeReport {
 #[expect(missing_docs, reason = "the comment of a variant covers its fields")]
 pub enum RelayEvent {
     /// Answers `Attach`. `home_count` is the endpoint's number of home relays. `total_pause_ns`
-    /// is the sum of the earlier pauses of this run of the relay.
-    Attached { relay: String, home_count: u8, client_ns: u64, relay_ns: u64, total_pause_ns: u64 },
+    /// is the sum of the earlier pauses of this run of the relay. `wall_offset_ms` is the relay's wall
+    /// clock less the clock of `relay_ns`; its driver sets it.
+    Attached {
+        relay: String,
+        home_count: u8,
+        client_ns: u64,
+        relay_ns: u64,
+        total_pause_ns: u64,
+        wall_offset_ms: Option<i64>,
+    },
     /// The relay ends the connection, and a retry would fail again.
     Detached { reason: String },
     /// Answers `Ping`. `has_receiver` is whether a receiver of the endpoint is connected to this

@@ -103,6 +103,12 @@ impl ClockOffset {
         (sample.limits.lower_ns > upper_ns).then(|| sample.limits.upper_ns.abs_diff(lower_ns))
     }
 
+    /// Returns the least change of the offset until `sample`.
+    pub(crate) fn compute_least_rise_ns(&self, sample: Self) -> i64 {
+        let (_, upper_ns) = self.get_limits(sample.limits.client_ns);
+        sample.limits.lower_ns.saturating_sub(upper_ns)
+    }
+
     /// Returns whether `relay_ns` is yet to come, which proves that the client's clock was stopped.
     pub(crate) fn is_in_future(&self, now_ns: u64, relay_ns: u64) -> bool {
         self.to_earliest_client_ns(now_ns, relay_ns) > (now_ns + EGRESS_ALLOWANCE_NS) as i64

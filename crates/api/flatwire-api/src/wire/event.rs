@@ -30,15 +30,21 @@ impl From<RelayEvent> for proto::Event {
     fn from(event: RelayEvent) -> Self {
         use event::Kind;
         let kind = match event {
-            RelayEvent::Attached { relay, home_count, client_ns, relay_ns, total_pause_ns } => {
-                Kind::Attached(Attached {
-                    relay,
-                    home_count: home_count.into(),
-                    client_ns,
-                    relay_ns,
-                    total_pause_ns,
-                })
-            }
+            RelayEvent::Attached {
+                relay,
+                home_count,
+                client_ns,
+                relay_ns,
+                total_pause_ns,
+                wall_offset_ms,
+            } => Kind::Attached(Attached {
+                relay,
+                home_count: home_count.into(),
+                client_ns,
+                relay_ns,
+                total_pause_ns,
+                wall_offset_ms,
+            }),
             RelayEvent::Detached { reason } => Kind::Detached(reason),
             RelayEvent::EndpointKey(key) => Kind::EndpointKey(key.to_vec().into()),
             RelayEvent::ClockPaused { length_ns } => Kind::ClockPaused(length_ns),
@@ -127,15 +133,21 @@ impl TryFrom<proto::Event> for RelayEvent {
     fn try_from(event: proto::Event) -> Result<Self, DecodeError> {
         use event::Kind;
         Ok(match require_field(event.kind, "Event.kind")? {
-            Kind::Attached(Attached { relay, home_count, client_ns, relay_ns, total_pause_ns }) => {
-                Self::Attached {
-                    relay,
-                    home_count: convert_field(home_count, "home_count")?,
-                    client_ns,
-                    relay_ns,
-                    total_pause_ns,
-                }
-            }
+            Kind::Attached(Attached {
+                relay,
+                home_count,
+                client_ns,
+                relay_ns,
+                total_pause_ns,
+                wall_offset_ms,
+            }) => Self::Attached {
+                relay,
+                home_count: convert_field(home_count, "home_count")?,
+                client_ns,
+                relay_ns,
+                total_pause_ns,
+                wall_offset_ms,
+            },
             Kind::Detached(reason) => Self::Detached { reason },
             Kind::EndpointKey(key) => Self::EndpointKey(convert_field(&key[..], "endpoint_key")?),
             Kind::ClockPaused(length_ns) => Self::ClockPaused { length_ns },

@@ -89,6 +89,7 @@ impl Attachment {
             client_ns: 0,
             relay_ns: 0,
             total_pause_ns: 0,
+            wall_offset_ms: None,
         };
         self.send_event(index, attached, Priority::Urgent);
         self.run_tick();

@@ -449,7 +449,14 @@ impl Edge {
         self.overdue_pings.record_ping(&self.context, now_ns, connection);
         self.context.send_event(
             connection,
-            RelayEvent::Attached { relay, home_count, client_ns, relay_ns: now_ns, total_pause_ns },
+            RelayEvent::Attached {
+                relay,
+                home_count,
+                client_ns,
+                relay_ns: now_ns,
+                total_pause_ns,
+                wall_offset_ms: None,
+            },
         );
         Ok(())
     }

@@ -359,9 +359,13 @@ fn first_message_after_the_pause_of_its_receiver_is_delivered() {
     }
 }
 
-/// Pauses a sender and a receiver for 3 s. After `successor_ms` of those, the clock of each relay falls back
-/// by `fall_ms` and their successors start. Returns whether the successors then have the flow.
-fn has_successor_won(grant: Grant, successor_ms: u64, fall_ms: u64) -> bool {
+/// Pauses a sender and a receiver for 3 s. After `successor_ms` of those, `change_clocks` runs and their
+/// successors start. Returns whether the successors then have the flow.
+fn has_successor_won(
+    grant: Grant,
+    successor_ms: u64,
+    change_clocks: impl Fn(&mut Harness),
+) -> bool {
     let mut harness = Harness::start(grant);
     harness.has_wall_clock = true;
     let clients = [harness.start_sender(), harness.start_receiver()];
@@ -372,7 +376,10 @@ fn has_successor_won(grant: Grant, successor_ms: u64, fall_ms: u64) -> bool {
         pause_client_and_clock(&mut harness, client, 3_000);
     }
     harness.run_ms(successor_ms);
-    harness.relays.iter_mut().for_each(|relay| relay.offset_ns -= fall_ms * NS_PER_MS);
+    change_clocks(&mut harness);
+    for client in clients {
+        (0..home_count).for_each(|home_index| harness.disconnect(client, home_index));
+    }
     let (sender, receiver) = (harness.start_sender(), harness.start_receiver());
     harness.run_ms(3_000 - successor_ms);
     for client in clients {
@@ -388,15 +395,50 @@ fn has_successor_won(grant: Grant, successor_ms: u64, fall_ms: u64) -> bool {
 fn paused_client_does_not_fence_its_successor() {
     for build_grant in [build_single_homed_grant, build_dual_homed_grant] {
         for successor_ms in [100, 2_500] {
-            assert!(has_successor_won(build_grant(), successor_ms, 0), "{successor_ms} ms");
+            assert!(has_successor_won(build_grant(), successor_ms, |_| {}), "{successor_ms} ms");
+            let use_earlier_release = |harness: &mut Harness| harness.relay_wall_error_ms = None;
+            assert!(has_successor_won(build_grant(), successor_ms, use_earlier_release));
+        }
+    }
+}
+
+/// Restarts every relay `count` times, each time with a random clock.
+fn reboot_relays(harness: &mut Harness, count: usize) {
+    let relays = (0..harness.relays.len()).cycle().take(count * harness.relays.len());
+    relays.for_each(|relay| harness.restart_relay(relay));
+}
+
+#[test]
+fn paused_client_does_not_fence_its_successor_at_a_rebooted_relay() {
+    for build_grant in [build_single_homed_grant, build_dual_homed_grant] {
+        for (successor_ms, count) in [(100, 1), (100, 2), (1_500, 3), (2_500, 4)] {
+            let has_won = has_successor_won(build_grant(), successor_ms, |harness| {
+                reboot_relays(harness, count)
+            });
+            assert!(has_won, "successor_ms = {successor_ms}, count = {count}");
         }
     }
 }
 
 #[test]
+fn paused_client_does_not_fence_a_successor_whose_wall_clock_is_behind() {
+    for build_grant in [build_single_homed_grant, build_dual_homed_grant] {
+        for error_ms in [-2_000, -60_000] {
+            let set_error = |harness: &mut Harness| harness.client_wall_error_ms = error_ms;
+            assert!(has_successor_won(build_grant(), 2_500, set_error), "error_ms = {error_ms}");
+        }
+    }
+}
+
+/// The paused client has the same inputs as a later one that ran throughout, beside a relay whose wall clock is right.
+#[test]
 #[should_panic(expected = "known issue CP2")]
-fn paused_client_does_not_fence_its_successor_at_a_rebooted_relay() {
-    assert!(has_successor_won(build_single_homed_grant(), 100, 4_000), "known issue CP2");
+fn paused_client_does_not_fence_its_successor_at_a_relay_that_rebooted_with_a_wrong_wall_clock() {
+    let change_clocks = |harness: &mut Harness| {
+        reboot_relays(harness, 1);
+        harness.relay_wall_error_ms = Some(-3_000);
+    };
+    assert!(has_successor_won(build_single_homed_grant(), 100, change_clocks), "known issue CP2");
 }
 
 /// Returns how many trips are lost that are each sent 5 ms after a pause of their sender.

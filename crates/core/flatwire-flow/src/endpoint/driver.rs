@@ -74,9 +74,23 @@ impl EndpointCore {
                 self.handle_relay_event(now_ns, home_index, RelayEvent::Detached { reason });
                 self.context.outputs.push_back(EndpointOutput::Reconnect { home_index });
             }
-            RelayEvent::Attached { relay, home_count, client_ns, relay_ns, total_pause_ns } => {
+            RelayEvent::Attached {
+                relay,
+                home_count,
+                client_ns,
+                relay_ns,
+                total_pause_ns,
+                wall_offset_ms,
+            } => {
                 self.context.record_attachment(now_ns, home_index, &relay);
                 let sample = ClockOffset::measure(client_ns, relay_ns, now_ns);
+                self.context.record_relay_clock(
+                    now_ns,
+                    home_index,
+                    sample,
+                    relay_ns,
+                    wall_offset_ms,
+                );
                 let has_known_ages = self.context.is_comparable(home_index, sample);
                 // The round trips of another attached home show a pause that this one cannot.
                 if !has_known_ages && !self.is_attached() {

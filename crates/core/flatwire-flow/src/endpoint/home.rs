@@ -7,6 +7,7 @@ use flatwire_model::envelope::SendTimestamp;
 use flatwire_model::{ClockPause, ClockPauses, FlowClass, NS_PER_MS, NS_PER_US};
 use rustc_hash::FxBuildHasher;
 
+use super::pause_history::PauseHistory;
 use super::{EndpointEvent, EndpointOutput, MAX_HOME_COUNT};
 use crate::OffsetLimits;
 use crate::api::{ClientRequest, Priority};
@@ -92,6 +93,7 @@ pub(super) struct Context {
     last_offsets: [Option<ClockOffset>; MAX_HOME_COUNT],
     /// The rises of each home's offset, which are pauses of the client's clock unless the relay has another host.
     client_pauses: [ClockPauses; MAX_HOME_COUNT],
+    pause_histories: [PauseHistory; MAX_HOME_COUNT],
     /// The sum of the pauses that each home has stated, once it has been attached.
     total_pauses_ns: [Option<u64>; MAX_HOME_COUNT],
     /// The lag of the timestamps' clock, which each home's `ClockPaused` events add to.
@@ -111,6 +113,7 @@ impl Context {
             max_ping_interval_ns,
             last_offsets: [None; _],
             client_pauses: Default::default(),
+            pause_histories: Default::default(),
             total_pauses_ns: [None; _],
             timestamp_lag_ns: 0,
         }
@@ -228,11 +231,28 @@ impl Context {
         let offset = self.get_offset(home_index);
         let length_ns = offset.or(self.last_offsets[home_index])?.find_client_pause_ns(sample)?;
         self.client_pauses[home_index].add_pause(ClockPause::new(now_ns, length_ns));
+        if let Some(offset) = offset {
+            self.pause_histories[home_index].record_sample(now_ns, offset, sample);
+        }
         let outdated_ns = offset.and_then(|offset| offset.outdated_ns);
         if outdated_ns.is_none() {
             self.handle_client_pause(now_ns);
         }
         Some(ClockPause::new(outdated_ns.unwrap_or(now_ns), length_ns))
+    }
+
+    /// Takes the first `sample` of a connection, before [`Self::handle_round_trip`] does.
+    pub(crate) fn record_relay_clock(
+        &mut self,
+        now_ns: u64,
+        home_index: usize,
+        sample: ClockOffset,
+        relay_ns: u64,
+        wall_offset_ms: Option<i64>,
+    ) {
+        let (history, earlier) =
+            (&mut self.pause_histories[home_index], self.last_offsets[home_index]);
+        history.record_attachment(now_ns, earlier, sample, relay_ns, wall_offset_ms);
     }
 
     /// Returns whether the first `sample` of a connection can show a pause since the home's last one.
@@ -252,9 +272,15 @@ impl Context {
         offset.to_earliest_relay_ns(client_ns).saturating_sub(lost_ns)
     }
 
-    /// Returns how long the client's clock may have been stopped since it showed `client_ns`.
-    pub(crate) fn get_lost_ns(&self, client_ns: u64) -> u64 {
-        self.client_pauses.iter().map(|pauses| pauses.get_lost_ns(client_ns)).fold(0, u64::max)
+    /// Returns the possible times for which the client's clock was stopped since it showed `client_ns`: the
+    /// proven one, the one by the relays' wall clocks, and the one if no relay has changed its host.
+    pub(crate) fn list_lost_times_ns(&self, client_ns: u64) -> [u64; 3] {
+        let homes = self.pause_histories.iter().zip(&self.client_pauses);
+        homes.fold([0; 3], |max_ns, (history, rises)| {
+            let [proven_ns, estimated_ns] = history.get_lost_times_ns(client_ns);
+            let times_ns = [proven_ns, estimated_ns, rises.get_lost_ns(client_ns).max(proven_ns)];
+            std::array::from_fn(|index| max_ns[index].max(times_ns[index]))
+        })
     }
 
     /// Adds the `sample` of the ping that was sent at `client_ns`.

@@ -11,6 +11,7 @@ mod lease;
 mod operation;
 mod outcome;
 mod outcome_reports;
+mod pause_history;
 mod rank;
 mod receiver;
 mod sender;

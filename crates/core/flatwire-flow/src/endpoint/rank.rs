@@ -85,8 +85,8 @@ impl LocalRank {
         let (earliest_ns, latest_ns) = offset.to_relay_range(self.rank.started_ns).into_inner();
         let wins_ties = is_starting && self.raise_count < MAX_HOME_COUNT;
         let started_ns = if wins_ties { latest_ns } else { earliest_ns };
-        let lost_ns = context.get_lost_ns(self.rank.started_ns.max(0) as u64);
-        let started_ns = self.correct_start_ns(started_ns, lost_ns, rival);
+        let lost_times_ns = context.list_lost_times_ns(self.rank.started_ns.max(0) as u64);
+        let started_ns = self.correct_start_ns(started_ns, lost_times_ns, rival);
         match rival.generation.checked_add(1).filter(|_| started_ns > rival.started_ns) {
             Some(generation) => {
                 self.rank.generation = generation;
@@ -97,15 +97,22 @@ impl LocalRank {
         }
     }
 
-    /// Returns this session's start on the relay's clock, given `started_ns` by an offset that has since risen
-    /// by `lost_ns`. After a pause of the client, the start was that much earlier. After a move of the relay to
-    /// another host, it was not. The result is the one that is closer to what the generations state.
-    fn correct_start_ns(&self, started_ns: i64, lost_ns: u64, rival: SessionRank) -> i64 {
+    /// Returns this session's start on the relay's clock, given `started_ns` by the present offset. It was earlier
+    /// by one of `lost_times_ns`. The result is the one that is closest to what the generations state.
+    fn correct_start_ns(
+        &self,
+        started_ns: i64,
+        lost_times_ns: [u64; 3],
+        rival: SessionRank,
+    ) -> i64 {
         let gap_ns =
             rival.generation.saturating_sub(self.rank.generation).saturating_mul(NS_PER_MS);
         let expected_ns = rival.started_ns.saturating_sub_unsigned(gap_ns);
-        let earlier_ns = started_ns.saturating_sub_unsigned(lost_ns);
-        std::cmp::min_by_key(earlier_ns, started_ns, |start_ns| start_ns.abs_diff(expected_ns))
+        let starts_ns = lost_times_ns.map(|lost_ns| started_ns.saturating_sub_unsigned(lost_ns));
+        starts_ns
+            .into_iter()
+            .min_by_key(|start_ns| start_ns.abs_diff(expected_ns))
+            .unwrap_or(started_ns)
     }
 }
 

@@ -12,9 +12,10 @@ use flatwire_edge::WaitLimit;
 use flatwire_flow::api::{
     ClientRequest, FlowOperation, MAX_ACKNOWLEDGEMENT_COUNT, Priority, RelayEvent,
 };
-use flatwire_model::EndpointId;
+use flatwire_model::{EndpointId, NS_PER_MS};
 use flatwire_node::{ConnectionId, HostInput};
 use flatwire_pacer::Activity;
+use flatwire_sys::clock::read_wall_time_ns;
 use smallvec::{SmallVec, smallvec};
 use tonic::Status;
 
@@ -253,10 +254,14 @@ impl Driver {
     pub(super) fn send_event(
         &mut self,
         connection: ConnectionId,
-        event: RelayEvent,
+        mut event: RelayEvent,
         priority: Priority,
     ) {
         let Some(attachment) = self.attachments.get_mut(&connection) else { return };
+        if let RelayEvent::Attached { wall_offset_ms, .. } = &mut event {
+            let offset_ns = read_wall_time_ns() as i64 - self.clock.now_ns() as i64;
+            *wall_offset_ms = Some(offset_ns / NS_PER_MS as i64);
+        }
         if let RelayEvent::Status { flow, .. } = event
             && self.core.get_edge().is_outgoing_trip_flow(flow)
         {

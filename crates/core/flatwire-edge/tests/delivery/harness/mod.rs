@@ -113,6 +113,9 @@ pub(crate) struct Harness {
     pub unrouted_events: Vec<RelayEvent>,
     /// Whether the clients that start from now on have a correct wall clock.
     pub has_wall_clock: bool,
+    /// The errors of the wall clocks of new clients and of all relays. Relays without one state no wall clock.
+    pub client_wall_error_ms: i64,
+    pub relay_wall_error_ms: Option<i64>,
     /// The kind of the clients that start from now on.
     pub session_kind: SessionKind,
     /// Whether receivers confirm their subscriptions, which a gRPC client need not do.
@@ -151,6 +154,8 @@ impl Harness {
             peer_bytes: [0; 2],
             unrouted_events: Vec::new(),
             has_wall_clock: false,
+            client_wall_error_ms: 0,
+            relay_wall_error_ms: Some(0),
             session_kind: SessionKind::Ordinary,
             has_naming_senders: true,
             has_confirming_receivers: true,
@@ -184,7 +189,8 @@ impl Harness {
             endpoint.home_relays.iter().map(|relay| (relay.to_index(), None)).collect();
         let (index, home_count) = (self.clients.len(), homes.len());
         let mut config = EndpointConfig::new(&endpoint.name, home_count, is_receiver);
-        config.start_unix_ms = if self.has_wall_clock { self.now_ns / NS_PER_MS } else { 0 };
+        let unix_ms = (self.now_ns / NS_PER_MS).saturating_add_signed(self.client_wall_error_ms);
+        config.start_unix_ms = if self.has_wall_clock { unix_ms } else { 0 };
         config.session_kind = self.session_kind;
         let core = EndpointCore::new(0, config, self.rng.random());
         let (events, deliveries, inbox) = Default::default();

@@ -4,6 +4,7 @@ use flatwire_control::messages::{Operation, OperationResult};
 use flatwire_control::{EdgeInput, PeerBody};
 use flatwire_edge::{ConnectionId, EdgeOutput};
 use flatwire_flow::EndpointOutput;
+use flatwire_flow::api::RelayEvent;
 use flatwire_flow::api::{ClientRequest, Priority};
 use flatwire_model::{AgeExcess, NS_PER_MS, NS_PER_US, OutboundRecord, RelayId};
 use rand::RngExt;
@@ -128,7 +129,11 @@ impl Harness {
     fn handle_edge_output(&mut self, index: usize, output: EdgeOutput) {
         match output {
             EdgeOutput::Record(record) => self.transmit_record(index, record),
-            EdgeOutput::Event { connection, event, priority } => {
+            EdgeOutput::Event { connection, mut event, priority } => {
+                if let RelayEvent::Attached { wall_offset_ms, .. } = &mut event {
+                    let offset_ms = self.relays[index].offset_ns as i64 / NS_PER_MS as i64;
+                    *wall_offset_ms = self.relay_wall_error_ms.map(|error_ms| error_ms - offset_ms);
+                }
                 for client in &mut self.clients {
                     if let Some(home_index) =
                         client.homes.iter().position(|home| home.1 == Some(connection))
