@@ -165,7 +165,6 @@ fn create_status_cell(first_cell_index: u64, acknowledged_cell_index: u64) -> [u
     let mut cell = [0; CELL_BYTES];
     let mut writer = CellWriter::new(SessionTable::get_plaintext(&mut cell), 0);
     writer.write_timeline(&Timeline::new(Schedule::default(), first_cell_index, 1_000 * NS_PER_S));
-    let mut queue = crate::queue::SendQueue::default();
     let status = Status {
         known_revision: Default::default(),
         is_receiving: true,
@@ -175,8 +174,10 @@ fn create_status_cell(first_cell_index: u64, acknowledged_cell_index: u64) -> [u
         corrections: Default::default(),
         acknowledged_cell_index,
     };
-    queue.push_link_message(&LinkMessage::Status(status));
-    queue.fill_cell(&mut writer, 0, true);
+    let mut record = RecordBytes::new();
+    Record::Link { body: &LinkMessage::Status(status).encode() }.encode_into(&mut record);
+    writer.get_segment_buffer(usize::MAX)[..record.len()].copy_from_slice(&record);
+    writer.commit_segment(Stream::Control, record.len(), 0);
     cell
 }
 
