@@ -35,3 +35,6 @@ Home 0 is cut off. In one history, the flow is closed through home 1, which then
 An attach needs no planner and survives the loss of a home, so it must succeed in the second, and therefore does in the first. The only escape is to confirm no close while a home is out of service,
 which stops every change of a flow for as long as that relay is dead. The same holds if home 1 has restarted since the close. The routes from home 0 stay booked, and each outcome is true.
 The expected failure is `attach_finds_no_closed_flow_at_a_home_that_missed_the_close`.
+
+That proof covers a restart of home 1 with an empty or old disk. With an intact disk, home 1 could store each close before it confirms it, and refute the attach. That was not built. It adds a synchronous write
+at the relay to every close, and so disk work that follows the load. A stored close can also be wrong: a restore reopens the flow under the same identifier, and home 1 would then refuse a running flow whenever no planner is in reach.

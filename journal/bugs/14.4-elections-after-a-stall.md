@@ -44,3 +44,7 @@ The [flapping links](../control-on-contended-hosts.md#links-that-flap) were simu
 
 The manual's simulation of 1,000 relays was run once more, with the installer's steps and this release's earlier changes. The final state had **no error**, at its first inspection, and every relay's counts of flows were right.
 Which change removed the 1,345 errors is not known. That run missed 338 of 189,211 trips and 434 of 149,935 alarms, and setups took 110 / 413 ms.
+
+**The cause is still not shown, so the row is back.** Both failing runs preceded the [fix of the hold times](../control-on-contended-hosts.md#closed-flows-that-stayed-booked), and the check's time limit has not changed since.
+I tried to get the errors from release 0.11.0, which lacks that fix, at a size that a test could have. Its final state and counts held in the same storm on 100 relays (seed 11912), and in two on 60 relays with 4,000 setups a second
+and no failure headroom (seeds 1 and 2). So there is no expected-failure test. What would show the cause is the run of 1,000 relays with that fix reverted; it was not made. The relay that counted one `degraded` flow too many was seen once.

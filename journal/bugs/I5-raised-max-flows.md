@@ -23,3 +23,7 @@
 - **Failed attempt.** Taking the word of one home of the source closed a running flow; see [TP2](TP2-restore-closes-flow-that-a-home-missed.md).
 - **Remains.** If those relays have restarted, are absent or may have missed a close, the reports do not show which flow runs at the absent home. Closing any could stop a running flow, so all stay
   (`restore_applies_max_flows_while_a_home_is_down_and_the_other_has_restarted`). Keeping them booked but not installed would meet the quota; that needs a new phase in the ledger, and was not built.
+
+**No exact fix exists.** The backup has the flows a, b and c, and the limit is now 1. In one history a and b were closed, and c runs at the source's home that is cut off. In another b and c were closed, and a runs there.
+The other homes have restarted and hold nothing, so the backup and all reports are equal in both. Each choice of one flow closes the running flow in some history, and an admitted flow must survive the planners (P4).
+Booking all three and installing none at the restarted homes would also leave the running flow without an egress. So the excess lasts until the absent home reports; new opens are refused meanwhile.

@@ -26,6 +26,7 @@
 
 B and C grant a flow between relays at C's site while A is cut off. Then that site fails, and B is rolled back. A, B and every reachable relay are now in the same state as if the site had failed before the request.
 Admission must continue in that history, with two of three planners, so it continues in this one. **No fix exists** for that without help from the hypervisor ([below](#the-generation-counter)). The expected failure is `snapshot_does_not_erase_a_grant_whose_relays_are_down`.
+A relay that answers late is the same case: until its answer arrives it looks like one that is down, for which no check may wait. A longer wait only moves that limit, and lengthens every failover beside a dead relay.
 
 A rollback without an election is also missed if the lagging planner's contact with the leader has no gap of 3 intervals (225 ms): snapshot, grant and rollback must all fit in that time.
 That planner then receives only what a delayed heartbeat would give it. It could tell only by polling every relay for each commit that a voter has missed, up to 125 times a second while a planner is down.

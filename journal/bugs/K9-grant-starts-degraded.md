@@ -48,3 +48,16 @@ first open, while that is withdrawn, sees the flow close.
 
 It was left to try, and was not built, since it cannot reach the row's trigger. The expected failure cuts a link after the leader has answered. Any check at the leader precedes that answer, so the cut can follow it.
 Only the client could still act, by the withdrawal above, which was removed because it could close a flow that another process had begun to use.
+
+## No fix exists for the whole trigger
+
+An open returns after its last durable step, and a relay can fail between the two. The library may then know of the failure, and has four choices:
+
+| Choice | What it breaks |
+|---|---|
+| Return `protected` | The state is wrong |
+| Wait for the repair | No repair may exist, as when a home has failed. The open waits up to 3 s for one today |
+| Refuse, and leave the flow | A refused open holds a reservation |
+| Close the flow, and refuse | Another process may have attached to it, which needs no planner ([TS3](TS3-withdrawal-closes-attached-flow.md)) |
+
+Hiding the flow from other processes until the opener has confirmed it adds a later durable step, and the same failure can follow that one. So the open returns the flow with its true state.

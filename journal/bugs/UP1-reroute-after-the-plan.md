@@ -11,3 +11,7 @@
 | Tell the leader of the batch, so that no repair puts a second route into it | The right fix. It needs a new ledger command and a cluster version, and was found after the code was frozen |
 
 Draining the batch's relays has that effect today, for one network version each. `tests/known_issues/operator/repair_moves_both_routes_into_batch.py` is the expected failure. A batch now also allows for the one predictable reroute, a circuit's return to its own routes ([17.1](17.1-upgrade-plan.md)).
+
+**Telling the leader would not cover the trigger.** In the expected failure, every line outside the batch is down when the repair runs. The leader must then use the batch, or leave the flow without routes, and the restart can follow at once.
+It would help only where a route outside the batch fits. It also needs a leader that knows the command, and the plan restarts the leader last, so it would first act in the upgrade after the release that adds it.
+What covers every reroute is a test at the moment of the stop, which a relay cannot enforce against its operator. So it was not built for 0.15.0 either.
