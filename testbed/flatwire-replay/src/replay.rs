@@ -158,6 +158,10 @@ impl Replay {
     pub fn pace_initial_flows(&mut self, interval_ns: &Range<u64>) {
         self.context.timeline.open_times_ns =
             spread_open_times(&self.context.scenario, interval_ns);
+        // The times keep the order. A host with a few hundred flows would otherwise request only a few in each round trip.
+        if !interval_ns.is_empty() {
+            self.context.timeline.open_window.extend_to_maximum();
+        }
     }
 
     /// Repeats the request for an initial flow after every error, until the flow is granted.
@@ -322,4 +326,24 @@ fn collect_endpoint_roles(scenario: &Scenario) -> BTreeMap<EndpointId, bool> {
         roles.extend(flow.spec.destinations.iter().map(|&destination| (destination, true)));
     }
     roles
+}
+
+#[cfg(test)]
+mod tests {
+    use flatwire_scenario::generate::{GenerateOptions, generate_scenario};
+
+    use super::*;
+
+    #[test]
+    fn paced_initial_flows_wait_for_their_times_and_for_no_answer() {
+        let options = GenerateOptions { relay_count: 6, ..GenerateOptions::default() };
+        let scenario = Arc::new(generate_scenario(&options).unwrap());
+        let mut replay = Replay::create_shards(0, &scenario, [0; 32], 1, |_| Some(0)).remove(0);
+        let flow_count = replay.get_progress().unrequested_count;
+        replay.pace_initial_flows(&(0..flow_count as u64));
+        for requested_count in [1, flow_count / 2, flow_count] {
+            replay.handle_timeout(requested_count as u64 - 1);
+            assert_eq!(replay.get_progress().unrequested_count, flow_count - requested_count);
+        }
+    }
 }

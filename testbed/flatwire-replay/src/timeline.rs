@@ -43,6 +43,11 @@ impl OpenWindow {
         rank < self.end_rank.load(Ordering::Relaxed)
     }
 
+    /// Gives the window at least its largest size.
+    pub(crate) fn extend_to_maximum(&self) {
+        self.end_rank.fetch_max(MAX_OPEN_WINDOW, Ordering::Relaxed);
+    }
+
     pub(crate) fn advance_end(&self) {
         self.end_rank.fetch_add(1, Ordering::Relaxed);
     }
