@@ -7,6 +7,7 @@ use flatwire_admission::{
 };
 use flatwire_model::*;
 
+use crate::ladder::{create_ladder, create_trip};
 use crate::planning::{count_admitted, create_flows, lease_all_links, replan};
 use crate::routes::create_parallel_paths;
 use crate::support::create_network;
@@ -159,6 +160,21 @@ fn only_alarms_at_an_overloaded_interface_exceed_the_usual_budget() {
     assert!(rate < 50e6, "rate = {rate}");
     assert!(find_max_budget_ms(&plan, FlowClass::Alarm) <= 18);
     assert!(find_max_budget_ms(&plan, FlowClass::Trip) <= 12);
+}
+
+#[test]
+fn link_across_planes_keeps_one_cell_if_a_longer_period_needs_two() {
+    let network = create_ladder(&Link::new([RelayId(0); 2], 500 * NS_PER_US, 100_000_000));
+    let mut forecast = create_flows(FlowClass::Trip, [0, 1], 4);
+    forecast.iter_mut().for_each(|flow| flow.spec = create_trip(40));
+    let options = PlanOptions { host_pool: HostPool::Given(vec![2; 27]), ..Default::default() };
+    let plan = choose_schedules(&network, &forecast, &options).unwrap();
+    assert_eq!(count_admitted(&plan), 4);
+    for link in &plan.network.links {
+        let [a, b] = link.relays.map(|relay| network.get_relay(relay).site);
+        let is_short = |schedule: &Schedule| schedule.period_us <= 2_000;
+        assert!(a != b || link.schedules.iter().all(is_short), "{:?}", link.schedules);
+    }
 }
 
 #[test]

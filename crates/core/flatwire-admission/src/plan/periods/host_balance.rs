@@ -150,7 +150,11 @@ impl PeriodChooser<'_> {
             let old = direction.get_format();
             let needed_rate = RATE_HEADROOM_FACTOR * compute_guaranteed_rate(old.schedule);
             let periods_us = BASE_PERIOD_US..=hosts.max_periods_us[port.to_index()];
+            // Two cells in twice the period save no packet, and double the wait of the trips' copies.
+            let saves_no_packet = self.links[port.to_index()].copied_trip_count > 0
+                && [old, *new].map(|format| format.schedule.cells_per_slot) == [1, 2];
             if !periods_us.contains(&new.schedule.period_us)
+                || saves_no_packet
                 || new.max_rate < old.max_rate.min(needed_rate)
             {
                 return false;
