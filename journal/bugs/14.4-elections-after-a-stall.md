@@ -48,3 +48,8 @@ Which change removed the 1,345 errors is not known. That run missed 338 of 189,2
 **The cause is still not shown, so the row is back.** Both failing runs preceded the [fix of the hold times](../control-on-contended-hosts.md#closed-flows-that-stayed-booked), and the check's time limit has not changed since.
 I tried to get the errors from release 0.11.0, which lacks that fix, at a size that a test could have. Its final state and counts held in the same storm on 100 relays (seed 11912), and in two on 60 relays with 4,000 setups a second
 and no failure headroom (seeds 1 and 2). So there is no expected-failure test. What would show the cause is the run of 1,000 relays with that fix reverted; it was not made. The relay that counted one `degraded` flow too many was seen once.
+
+## A second run on 400 hosts
+
+[Release 0.14.0 was traced](../recovery-on-contended-hosts.md). It had no late outcome, and a cause for each `down` flow. One link of an overloaded host was in service for only 0.3 s of the cold start, which confirms how a relay can stay not ready.
+The 25 s at 80,000 flows were not worked on.

@@ -16,3 +16,5 @@ for the sake of flows that may never be requested. Neither was built. Replacemen
 
 **Tests.** The expected failure is `forecast_setups_are_admitted_beside_the_repairs_of_another_class`. `full_failure_headroom_admits_forecast_setups_beside_the_repairs_of_another_class` is its control.
 That the few refusals on 400 relays have this cause is inferred.
+
+**Flapping links.** In a [simulation of 400 relays](../recovery-on-contended-hosts.md#trips-without-a-second-route), 88 of 8,000 setups lacked capacity. Repairs that leave every reserve made that 99, and no repairs of other classes 16, with twice the missed alarms.
