@@ -34,6 +34,8 @@ const MAX_MISSING_FLOW_COUNT: usize = 64;
 /// Least time between two searches for moves for one trip. Moved flows keep their old routes for a hold time.
 const FLOW_MOVE_INTERVAL_NS: u64 = 2 * NS_PER_S;
 const MAX_JOB_REPAIR_COUNT: usize = 128;
+/// After a job that had no time for some repairs, the next takes retries only up to twice the number searched, or up to this.
+const MIN_JOB_REPAIR_COUNT: usize = 16;
 /// Most flows that one call of [`RepairQueue::take_tasks`] examines, since it holds the ledger's lock.
 const MAX_STEP_FLOW_COUNT: usize = 2_048;
 /// In a longer queue, only trips and flows with a failed route poll for the answers of their homes.
@@ -67,6 +69,9 @@ pub(super) struct RepairQueue {
     /// The outages and the release count of the running job.
     searched_outages: Arc<Outages>,
     searched_release_count: u64,
+    /// The tasks of the latest job, and those of them for which it had no time.
+    taken_count: usize,
+    requeued_count: usize,
     /// Whether [`Self::take_tasks`] has stopped at `MAX_STEP_FLOW_COUNT` in this turn.
     is_step_due: bool,
 }
@@ -370,8 +375,15 @@ impl RepairQueue {
         self.searched_outages = context.outages.clone();
         self.searched_release_count = self.states.get_release_count();
         let (mut tasks, mut examined_count) = (Vec::new(), 0);
+        let max_retry_count = match std::mem::take(&mut self.requeued_count) {
+            0 => MAX_JOB_REPAIR_COUNT,
+            count => (2 * self.taken_count.saturating_sub(count)).max(MIN_JOB_REPAIR_COUNT),
+        };
         while tasks.len() < MAX_JOB_REPAIR_COUNT
             && let Some(key @ (class, flow)) = self.find_next_flow()
+            && (tasks.len() < max_retry_count
+                || class == FlowClass::Trip
+                || self.states.get_failures(flow).is_none())
             && self.states.count_in_progress()
                 < get_repair_limit(context, class, self.states.count_flows())
             && self.trip_priority.request_search(context.now_ns, class)
@@ -414,6 +426,7 @@ impl RepairQueue {
                 None => self.remove_flow(key),
             }
         }
+        self.taken_count = tasks.len();
         tasks
     }
 
@@ -433,6 +446,7 @@ impl RepairQueue {
     pub(crate) fn requeue_flow(&mut self, context: &Context, grant: &Grant) {
         let key = create_repair_key(grant);
         let is_retry = self.states.get_failures(key.1).is_some();
+        self.requeued_count += 1;
         self.states.set_state(key, if is_retry { RepairState::Due } else { RepairState::Urgent });
         self.check_missed_scan(context, grant.flow);
     }

@@ -70,10 +70,14 @@ struct Usage {
 }
 
 impl CachedRoutes {
-    /// Returns whether no link has returned to service that could offer better routes, and no link of the routes
+    /// Returns whether no stable link has returned to service that could offer better routes, and no link of the routes
     /// has started to flap.
     fn is_current(&self, outages: &Outages) -> bool {
-        self.avoided_directions.iter().all(|direction| outages.directions.contains(direction))
+        let is_avoided = |direction| {
+            outages.directions.contains(direction)
+                || outages.flapping_directions.contains(direction)
+        };
+        self.avoided_directions.iter().all(is_avoided)
             && iter_flapping_directions(outages, &self.grant)
                 .all(|direction| self.accepted_directions.contains(&direction))
     }
@@ -236,6 +240,17 @@ mod tests {
         let outages = Arc::new(Outages { directions: [direction].into(), ..Outages::default() });
         let cache = create_cache(&outages, &outages);
         assert!(cache.find_routes(&network, &Arc::default(), &spec).is_some());
+    }
+
+    #[test]
+    fn detour_lasts_while_the_avoided_link_flaps() {
+        let (network, spec) = create_mesh();
+        let direction = network.find_direction(RelayId(0), RelayId(1)).unwrap();
+        let failed = Arc::new(Outages { directions: [direction].into(), ..Outages::default() });
+        let flapping = Outages { flapping_directions: [direction].into(), ..Outages::default() };
+        let cache = create_cache(&failed, &failed);
+        assert!(cache.find_routes(&network, &Arc::new(flapping), &spec).is_some());
+        assert!(cache.find_routes(&network, &Arc::default(), &spec).is_none());
     }
 
     #[test]

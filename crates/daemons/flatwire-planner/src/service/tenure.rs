@@ -447,7 +447,10 @@ impl Tenure {
 
     fn join_finished_tasks(&mut self) {
         while let Some(result) = self.tasks.try_join_next() {
-            result.expect("a task of the leader panicked");
+            // A runtime that is shutting down cancels the tasks.
+            if let Err(Ok(panic)) = result.map_err(|error| error.try_into_panic()) {
+                std::panic::resume_unwind(panic);
+            }
         }
     }
 
