@@ -1,6 +1,6 @@
 //! The time that routes leave for the frames of proxies.
 
-use flatwire_admission::{Outages, compute_frame_slack_ns, find_repair};
+use flatwire_admission::{Outages, Purpose, compute_frame_slack_ns, find_repair};
 use flatwire_model::*;
 
 use crate::support::*;
@@ -32,6 +32,38 @@ fn routes_leave_time_for_the_bursts_at_an_end_that_a_certificate_permits() {
             let expected_ms = (2 * 2 * 2 * flow_count).max(24);
             assert_eq!(slack_ms >= expected_ms, has_certificate, "{pattern}: {slack_ms} ms");
         }
+    }
+}
+
+#[test]
+fn circuits_of_the_same_bound_add_to_that_time_only_if_they_are_trips() {
+    for (class, deadline_ms, is_counted) in [
+        (FlowClass::Alarm, 200, false),
+        (FlowClass::Alarm, 150, true),
+        (FlowClass::Trip, 200, true),
+    ] {
+        let (mut network, spec) = (create_square("*"), create_burst_spec());
+        let circuit_spec = FlowSpec { class, deadline_ns: deadline_ms * NS_PER_MS, ..spec.clone() };
+        let Grant { bound_ns, legs, .. } =
+            admit_flow(&mut create_ledger(&network), &circuit_spec).unwrap();
+        network.circuits.set_circuits((0..8).map(|index| Circuit {
+            name: index.to_string(),
+            spec: circuit_spec.clone(),
+            bound_ns,
+            legs: legs.clone(),
+            replacements: Vec::new(),
+        }));
+        let mut ledger = create_ledger(&network);
+        for _ in 0..8 {
+            ledger.book_routes(&circuit_spec, &legs[0].routes, Purpose::Restoration).unwrap();
+        }
+        let grant = admit_flow(&mut ledger, &spec).unwrap();
+        let slack_ms = compute_frame_slack_ns(&network, &spec, &grant.legs) / NS_PER_MS;
+        assert_eq!(
+            slack_ms >= 2 * 2 * 2 * 9,
+            is_counted,
+            "{class}, {deadline_ms} ms: {slack_ms} ms"
+        );
     }
 }
 
