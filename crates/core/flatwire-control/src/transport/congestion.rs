@@ -44,6 +44,8 @@ pub(crate) struct WindowLimits {
     initial_packets: usize,
     /// A standing queue shrinks the window no further, since other traffic or a slow host is then its cause.
     floor_packets: usize,
+    /// Losses shrink the window no further.
+    min_packets: usize,
     max_packets: usize,
     /// Stands in for the measured round trip until there is one.
     path_round_trip_ns: u64,
@@ -81,7 +83,11 @@ impl WindowLimits {
             }
             false => MAX_WINDOW_PACKETS,
         };
+        // The floors of a leader's channels to all relays add up to more than a link's queue holds.
+        let is_replication =
+            matches!((ends, priority), ([NodeId::Planner(_), NodeId::Planner(_)], Restoration));
         Self {
+            min_packets: MIN_WINDOW_PACKETS.max(if is_replication { floor_packets } else { 0 }),
             max_packets: max_packets.clamp(MIN_WINDOW_PACKETS, MAX_WINDOW_PACKETS),
             initial_packets: (initial_packets.min(path_packets))
                 .max(floor_packets.max(MIN_WINDOW_PACKETS)),
@@ -115,6 +121,7 @@ impl Default for Congestion {
         Self::new(WindowLimits {
             initial_packets: 12,
             floor_packets: 0,
+            min_packets: MIN_WINDOW_PACKETS,
             max_packets: MAX_WINDOW_PACKETS,
             path_round_trip_ns: 0,
             has_small_share: false,
@@ -232,7 +239,7 @@ impl Congestion {
     }
 
     fn resize_window(&mut self, change_units: isize) {
-        let [min_units, max_units] = [MIN_WINDOW_PACKETS, self.limits.max_packets]
+        let [min_units, max_units] = [self.limits.min_packets, self.limits.max_packets]
             .map(|count| PACKET_UNITS * count as isize);
         self.window_units = (self.window_units + change_units).clamp(min_units, max_units);
     }
@@ -248,6 +255,7 @@ mod tests {
         let mut congestion = Congestion::new(WindowLimits {
             initial_packets: 100,
             floor_packets: 50,
+            min_packets: MIN_WINDOW_PACKETS,
             max_packets: MAX_WINDOW_PACKETS,
             path_round_trip_ns: 0,
             has_small_share: false,
@@ -299,6 +307,20 @@ mod tests {
         assert!(
             congestion.get_window_packets() < delayed_packets && delayed_packets < full_packets
         );
+    }
+
+    #[test]
+    fn burst_of_losses_leaves_only_the_window_of_log_replication_at_its_floor() {
+        let [leader, follower] = [0, 1].map(|id| NodeId::Planner(flatwire_model::PlannerId(id)));
+        let path = PathEstimate { bytes_per_second: 1_000_000, ..PathEstimate::LOCAL };
+        for (peer, expected_packets) in
+            [(follower, 250), (NodeId::Relay(flatwire_model::RelayId(1)), MIN_WINDOW_PACKETS)]
+        {
+            let limits = WindowLimits::new([leader, peer], ControlPriority::Restoration, path);
+            let mut congestion = Congestion::new(limits);
+            (0..200).for_each(|_| congestion.handle_loss(false));
+            assert_eq!(congestion.get_window_packets(), expected_packets);
+        }
     }
 
     #[test]
