@@ -106,7 +106,7 @@ The test has three real relays in a line, and a trip each millisecond. The middl
 I therefore first padded the whole read, which cost as much as the hold. Padding for three slots covers what the two limited windows and the third did; a longer backlog overran the read before too. I did not run a leak test.
 
 `bench relay --accuracy-only --duration-s 2` ran alternately on four cores of a busy machine. At 340,000 cells a second, beyond its limit, the relay forwarded 154; 237; 130 thousand records a second, against 34; 61; 130 before.
-At 200,000, its late full cells ranged from 1,836 to 184,599 in nine runs, against 135 to 78,543, and were more in seven pairs. The machine's stalls reached 50 ms, so that neither shows nor excludes a cost. It needs a quiet host.
+At 200,000, its late full cells ranged from 1,836 to 184,599 in nine runs, against 135 to 78,543, and were more in six pairs. The machine's stalls reached 50 ms, so that neither shows nor excludes a cost. It needs a quiet host.
 
 ## K1 and TU2
 
