@@ -178,6 +178,24 @@ fn link_across_planes_keeps_one_cell_if_a_longer_period_needs_two() {
 }
 
 #[test]
+fn relay_on_the_route_of_many_long_trips_sends_fewer_slots_on_its_other_links() {
+    // Relays 0 to 8 are a line, and relay 9 is a further neighbor of relay 4.
+    let links = (0..8).map(|relay| (relay, relay + 1, 1_000)).chain([(4, 9, 1_000)]);
+    let network = lease_all_links(create_network(&Vec::from_iter(links)));
+    let find_branch_period_us = |long_trip_count| {
+        let mut forecast = create_flows(FlowClass::Trip, [0, 8], long_trip_count);
+        forecast.extend(create_flows(FlowClass::Trip, [4, 9], 20));
+        forecast.iter_mut().for_each(|flow| flow.spec.protection = Protection::None);
+        let options = PlanOptions { host_pool: HostPool::Given(vec![4; 10]), ..Default::default() };
+        let plan = choose_schedules(&network, &forecast, &options).unwrap();
+        assert_eq!(count_admitted(&plan), forecast.len());
+        plan.network.links[8].schedules[0].period_us
+    };
+    let periods_us = [1, 40].map(find_branch_period_us);
+    assert!(periods_us[0] < periods_us[1], "{periods_us:?}");
+}
+
+#[test]
 fn periods_below_one_millisecond_avoid_the_busiest_host() {
     // Relay 3 is on the trip's path, and has twelve further links.
     let links = (0..4).map(|relay| (relay, relay + 1, 0)).chain((5..17).map(|relay| (3, relay, 0)));

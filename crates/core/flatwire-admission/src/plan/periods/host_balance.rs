@@ -1,12 +1,12 @@
 //! Trades the slack of paths against the CPU time of hosts, by local search on the periods.
 //!
 //! A host stalls steeply more often as its load nears its capacity, and a path survives fewer stalls as its slot
-//! waits grow. Each move lowers the sum of both harms. The weight of the hosts rises in stages, so that the
+//! waits grow. A busier host also delays the trips that pass it. Each move lowers the sum of these harms. The weight of the hosts rises in stages, so that the
 //! periods that matter least to the flows are lengthened first.
 
 use flatwire_model::{AdminState, DirectedLinkId, Network, RelayId};
 
-use super::{BASE_PERIOD_US, PeriodChooser, PeriodPath};
+use super::{BASE_PERIOD_US, MAX_WAIT_SHARE, PeriodChooser, PeriodPath};
 use crate::host_cost::{HostLoad, HostPool, SMALL_HOST_CORE_COUNT, estimate_fixed_loads};
 use crate::plan::host_prices::compute_host_harm;
 use crate::plan::problem::joins_gateways;
@@ -22,6 +22,9 @@ const MAX_TRANSIT_PERIOD_US: u32 = 4_000;
 const MAX_ACCESS_PERIOD_US: u32 = 8_000;
 /// A longer period must carry this multiple of the present rate.
 const RATE_HEADROOM_FACTOR: f64 = 1.25;
+/// One busy core delays the cells that pass its host as much as this much period does, by half of it.
+/// `journal/hop-cost.md` has the measurements.
+const CORE_PERIOD_NS: f64 = 1e6;
 
 /// The state of the hosts in one search.
 pub(super) struct Hosts {
@@ -30,6 +33,8 @@ pub(super) struct Hosts {
     fixed_loads: Vec<f64>,
     /// The directions that it sends on.
     ports: Vec<Vec<DirectedLinkId>>,
+    /// The harm of one busy core to the trips that pass it.
+    transit_harms: Vec<f64>,
     /// By direction.
     max_periods_us: Vec<u32>,
     /// The entry of [`STAGE_FACTORS`].
@@ -50,6 +55,7 @@ impl Hosts {
             core_counts: vec![core_count; network.relays.len()],
             fixed_loads: estimate_fixed_loads(network),
             ports: ports.map(|ports| ports.filter(is_present).collect()).collect(),
+            transit_harms: vec![0.0; network.relays.len()],
             max_periods_us: network.iter_directions().map(get_max_period_us).collect(),
             factor: 1.0,
         }
@@ -68,6 +74,7 @@ impl PeriodChooser<'_> {
         self.run_stages(&mut hosts, &STAGE_FACTORS[..3]);
         let loads = self.iter_relays().map(|relay| self.estimate_load(&hosts, relay));
         hosts.core_counts = pool.assign_core_counts(&Vec::from_iter(loads));
+        hosts.transit_harms = self.list_transit_harms();
         self.run_stages(&mut hosts, &STAGE_FACTORS);
         hosts.core_counts
     }
@@ -95,6 +102,23 @@ impl PeriodChooser<'_> {
         let added_harms = (self.network.get_link(port).relays)
             .map(|relay| compute_harm(relay, new.schedule) - compute_harm(relay, old.schedule));
         added_harms.iter().sum::<f64>() / (old.delay.total_ns() - new.delay.total_ns())
+    }
+
+    /// Returns for each relay the risk that one further busy core adds to the working paths of the trips that pass it.
+    fn list_transit_harms(&self) -> Vec<f64> {
+        let mut harms = vec![0.0; self.network.relays.len()];
+        for (path, &delay) in self.paths.iter().zip(&self.path_delays) {
+            if path.is_trip && !path.is_replacement {
+                let share = delay.compute_wait_share(path.slack_ns).min(MAX_WAIT_SHARE);
+                // The risk is the cube of that share.
+                let slope = 3.0 * path.compute_risk(share) / delay.wait_ns;
+                for &id in path.directions {
+                    let ends = [self.network.get_sender(id), self.network.get_receiver(id)];
+                    ends.iter().for_each(|end| harms[end.to_index()] += slope * CORE_PERIOD_NS / 2.0);
+                }
+            }
+        }
+        harms
     }
 
     fn iter_relays(&self) -> impl Iterator<Item = RelayId> + use<> {
@@ -188,6 +212,14 @@ impl PeriodChooser<'_> {
     fn sum_host_harms(&self, hosts: &Hosts, ports: &[DirectedLinkId]) -> f64 {
         let receivers = ports.iter().map(|&port| self.network.get_receiver(port));
         let relays = receivers.chain([self.network.get_sender(ports[0])]);
-        relays.map(|relay| hosts.compute_harm(relay, self.estimate_load(hosts, relay))).sum()
+        // The passing trips gain more from their copies than from a host with fewer slots.
+        let has_copies = ports.iter().any(|port| self.links[port.to_index()].copied_trip_count > 0);
+        let transit_factor = if has_copies { 0.0 } else { hosts.factor };
+        let compute_harm = |relay: RelayId| {
+            let load = self.estimate_load(hosts, relay);
+            hosts.compute_harm(relay, load)
+                + transit_factor * hosts.transit_harms[relay.to_index()] * load.busy_cores
+        };
+        relays.map(compute_harm).sum()
     }
 }
