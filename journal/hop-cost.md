@@ -2,7 +2,7 @@
 
 **Problem.** In the storm of release 0.14.0 on 400 hosts, a hop of the backbone took 2.9 ms against the floor's 1.3. The echoes of one control center's gateways, which every 8-hop route and half of all alarms cross, took 15 to 60 ms.
 
-**Result.** The busiest relay of a plan now receives 10 to 30% fewer bytes, and the relays of 8-hop routes send 2 to 6% fewer slots and 5 to 9% fewer bytes. By the probe below, that is worth about 0.2 ms a hop at that gateway and under 0.1 ms elsewhere.
+**Result.** The busiest relay of a plan now receives 10 to 30% fewer bytes, and the relays of 8-hop routes send 2 to 6% fewer slots and 5 to 9% fewer bytes. By the probe below, that is worth about 0.2 ms a hop at that gateway, which is within its noise, and under 0.1 ms elsewhere.
 **The target of 1.25 times the floor is not met by this.** No single part of a hop is large, and the pacer is unchanged.
 
 **Questions for 40 hosts, and then for 26.** Which part of a relay's window, and which of its packets, delay the cells of an 8-hop route? From which rate does a gateway's interface saturate, and does the new plan stay below it?
@@ -18,16 +18,16 @@ The plan of seed 12400, with 1.5 ms declared, as release 0.14.0 made it:
 | A relay on those routes | 5,500 slots, 6,500 cells and 30 MB a second each way, against the floor's 4,000 cells and 5.6 MB |
 | Slots of several cells | 91 of 1,664 directions. Each exceeds one jumbo cell |
 | Arrival to the next send call, real pacer in virtual time | 0.70 to 0.81 ms on average, of which 0.5 is the wait for the slot |
-| Trip routes under 8 hops that pass a third site's control center | 519, of which 111 have a path without one that is no longer, even ignoring disjointness |
+| Trip routes under 8 hops that pass a third site's control center | 519, of which 112 have a path without one that is no longer, even ignoring disjointness |
 
 | The busiest gateway, MB/s | In | Out |
 |---|---|---|
-| From the leased lines to the site: mostly 4,000 alarms, divided by the largest budget of 12 ms | 65 | 44 |
+| From the leased lines to the site: mostly 4,000 alarms, divided by the largest budget of 12 ms | 64 | 44 |
 | The other way: setups, control circuits and the 1 ms budgets of long trips | 17 | 25 |
-| Of all that, working routes | 74 | 60 |
+| Of all that, working routes | 73 | 60 |
 | Its attachments, in addition | 29 | 50 |
 
-So margins and headers are a tenth, and only larger budgets or other routes can save much.
+So margins and headers are a seventh, and only larger budgets or other routes can save much.
 Over the links of that run, the odds of an echo over 5 ms grew by 4.3% ± 0.3 for each MB/s of either host, at equal stolen time. Slots showed no effect there, but the plan gives the most to hosts without other work.
 
 ## The probe
@@ -112,6 +112,6 @@ The last row's schedules were also simulated on `contended-a`, which shows only 
 
 ## What stands in the way
 
-On quiet hosts a hop of the probe takes 1.7 to 1.85 ms against its floor's 1.3 to 1.4. Of that gap, the relay's other links are about half, the masking a third and the tick a quarter. The gateway's remaining 59 MB/s are near what its bookings need.
+On quiet hosts a hop of the probe takes 1.7 to 1.85 ms against its floor's 1.3 to 1.4. Of that gap, the relay's other links are half to two thirds, the masking a third and the tick a quarter, with some overlap. The gateway's remaining 59 MB/s are near what its bookings need.
 
 The pacers above a whole core at 1.7 ms are on one trip's second route of ten hops, which needs periods of 0.5 and 0.25 ms on every link. At 1.5 ms it needs 0.5 ms on seven of them, and gets it on eight. Only refusing that trip would avoid them, so they remain.

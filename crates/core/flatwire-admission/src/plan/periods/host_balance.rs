@@ -114,7 +114,8 @@ impl PeriodChooser<'_> {
                 let slope = 3.0 * path.compute_risk(share) / delay.wait_ns;
                 for &id in path.directions {
                     let ends = [self.network.get_sender(id), self.network.get_receiver(id)];
-                    ends.iter().for_each(|end| harms[end.to_index()] += slope * CORE_PERIOD_NS / 2.0);
+                    ends.iter()
+                        .for_each(|end| harms[end.to_index()] += slope * CORE_PERIOD_NS / 2.0);
                 }
             }
         }
