@@ -90,7 +90,10 @@ impl Cluster {
             }
             pending.pop();
         }
-        ensure!(!self.is_whole_grid() || self.find_leader().is_some(), "no planner leads");
+        let planner_count = self.get_network().planners.len();
+        let has_all_planners = self.is_whole_grid()
+            && self.options.local_planners.as_ref().is_none_or(|ids| ids.len() == planner_count);
+        ensure!(!has_all_planners || self.find_leader().is_some(), "no planner leads");
         Ok(())
     }
 

@@ -194,6 +194,7 @@ impl<'a> Session<'a> {
         // A host cannot determine whether the senders on other hosts have all their outcomes.
         let is_drained = || {
             self.cluster.is_whole_grid()
+                && !self.options.is_local_endpoint.contains(&false)
                 && self.load.iter_progress().all(|shard| shard.is_drained())
         };
         while read_clock_ns() < deadline_ns && !is_drained() && !self.load.has_failed() {

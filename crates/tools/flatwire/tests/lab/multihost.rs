@@ -14,7 +14,7 @@ use crate::stalls::StallProbe;
 
 const PREPARATION_TIME: Duration = Duration::from_secs(15);
 
-/// A run on one load host and three relay hosts.
+/// A run on one load host and on relay hosts.
 struct HostsRun {
     scenario: TempDir,
     bundle: PathBuf,
@@ -29,16 +29,16 @@ struct HostsRun {
 
 impl HostsRun {
     fn start(fault_rows: &str) -> Self {
-        Self::start_with(fault_rows, &["--no-proxies"])
+        Self::start_with(fault_rows, 3, &["--no-proxies"])
     }
 
-    fn start_with(fault_rows: &str, bundle_arguments: &[&str]) -> Self {
+    fn start_with(fault_rows: &str, relay_host_count: usize, bundle_arguments: &[&str]) -> Self {
         let scenario = write_loaded_scenario(fault_rows);
         let [hosts_file, bundle, results, merged] =
             ["hosts.csv", "bundle", "results", "merged"].map(|name| scenario.path().join(name));
         let prefix = format!("127.{}.{}", rand::random_range(240..=255), rand::random::<u8>());
-        let hosts =
-            format!("address,role\n{prefix}.1,load\n{prefix}.2,\n{prefix}.3,\n{prefix}.4,\n");
+        let relay_rows = (0..relay_host_count).map(|index| format!("{prefix}.{},\n", index + 2));
+        let hosts = format!("address,role\n{prefix}.1,load\n{}", String::from_iter(relay_rows));
         std::fs::write(&hosts_file, hosts).unwrap();
         let output = create_lab_command("bundle", scenario.path(), &bundle)
             .arg("--hosts")
@@ -58,7 +58,7 @@ impl HostsRun {
             children: Vec::new(),
             stalls: StallProbe::start(),
         };
-        run.children = (0..4).map(|index| run.start_host(index)).collect();
+        run.children = (0..=relay_host_count).map(|index| run.start_host(index)).collect();
         run
     }
 
@@ -153,13 +153,21 @@ fn nodes_of_a_host_without_a_journal_count_as_crashed() {
 #[test]
 #[ignore = "waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
 fn load_host_runs_the_planners_and_endpoints_behind_proxies() {
-    let mut run = HostsRun::start_with("", &[]);
+    let mut run = HostsRun::start_with("", 3, &[]);
     let (_, history) = run.wait_and_merge();
     assert!(history.contains("delivered"));
     for (host, planner) in (0..4).flat_map(|host| (0..3).map(move |planner| (host, planner))) {
         let ledger = format!("{}-host{host}/planner-{planner}/state/ledger.redb", run.start_time);
         assert_eq!(run.scenario.path().join(&ledger).exists(), host == 0, "{ledger}");
     }
+}
+
+#[test]
+#[ignore = "waits 15 s for an agreed start time; .ci/suites/lab.sh runs it"]
+fn host_with_every_relay_expects_no_local_leader_and_outlives_the_remote_endpoints() {
+    let (report, history) = HostsRun::start_with("", 1, &[]).wait_and_merge();
+    assert!(history.contains("delivered"));
+    assert!(!report.to_string().contains("no planner leads"), "{}", report["run"]["checks"]);
 }
 
 #[test]
