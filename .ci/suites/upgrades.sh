@@ -26,10 +26,12 @@ prepare_suite() {
 }
 
 run_suite() {
-    rm -rf "$suite_directory/output"
+    # The plans create Unix sockets in it, whose paths have at most 107 bytes.
+    local output_directory=target/upgrades/$previous_release
+    rm -rf "$output_directory"
     export FLATWIRE_OLD_CLIENT=$source_directory/client
     "$suite_directory/venv/bin/python" -B tests/promises/main.py --safety-only --plans rolling-upgrade upgrade-restore \
-        --output-directory "$suite_directory/output" --old-binary "$source_directory/target/release/flatwire" "$@"
+        --output-directory "$output_directory" --old-binary "$source_directory/target/release/flatwire" "$@"
 }
 
 dispatch_suite "$@"
