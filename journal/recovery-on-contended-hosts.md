@@ -64,6 +64,23 @@ Evicting such circuits only when a trip needs their room would avoid both faults
 
 Repairs also cause refusals like those of known issue PL1: 88 of 8,000 setups lacked capacity, and 16 without them. They stay, since they halve the missed alarms.
 
+## A crash while the leader's relay is isolated
+
+Two runs followed each other on the same 100 hosts. Release 0.14.0 had a median failover of 0.39 s, and protected trips 0.43 s after the crash. Commit 6943e883, with the changes above, took **1.5 and 2.9 s**, and refused 6,939 setups for overload.
+
+In that run, cc04-r0 lost 2.0 to 2.7 of its four cores for eight seconds, and its echoes took 26 to 71 ms. The failover made its planner the leader, whose own host lost up to 3.2 cores. After the crash, commits nearly stopped for 1.75 s:
+one follower was still catching up, and the other got no heartbeats. The links of cc04-r0 were mostly out of service, so I infer that it learned of the crash late, and kept routing through that relay. One pair of runs does not exclude a regression.
+
+**Withdrawn: advertisements on links that are only slow** ([patch](advertisements-on-slow-links.patch)). The simulation has 100 relays and 2,400 setups. The links of the leader's relay have 8 ms for 2 s, and a relay on its route crashes meanwhile. Each cell is one run.
+
+| Admitted setups; p50 / p99, ms | Without | With |
+|---|---|---|
+| All planners run, so another is elected | 2,252; 229 / 675 | 2,252; 206 / 644 |
+| One follower is stopped | 1,379; 812 / 1,335 | 1,808; **965 / 2,108** |
+
+The patch doubles the grants in the 0.75 s after the crash, but they stay at a fifth of the requests, probably because the detour is narrow. The backlog then lasted 1.5 s longer, and the check of flow states failed: for 2 s, one sender saw `protected` where the ledger's routes were `degraded`.
+That was not traced. A handover that counts interrupted isolation, and so leaves such a relay earlier, remains to be tried.
+
 ## Considered and not built
 
 | Idea | Why not |
