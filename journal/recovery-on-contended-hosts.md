@@ -78,6 +78,8 @@ one follower was still catching up, and the other got no heartbeats. The links o
 | All planners run, so another is elected | 2,252; 229 / 675 | 2,252; 206 / 644 |
 | One follower is stopped | 1,379; 812 / 1,335 | 1,808; **965 / 2,108** |
 
+With a stopped follower, release 0.14.0 admitted no setup at all with this seed and with a second one, for which this release admitted 1,192. With a third, the leader's relay was not the slow one, and both admitted 2,367.
+
 The patch doubles the grants in the 0.75 s after the crash, but they stay at a fifth of the requests, probably because the detour is narrow. The backlog then lasted 1.5 s longer, and the check of flow states failed: for 2 s, one sender saw `protected` where the ledger's routes were `degraded`.
 That was not traced. A handover that counts interrupted isolation, and so leaves such a relay earlier, remains to be tried.
 
