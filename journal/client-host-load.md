@@ -46,15 +46,19 @@ The baseline has one frame each way and further ones only for a backlog, as rele
 | **7 and 4 frames** | **+0.54** ± 0.09 | **+1.41** ± 0.22 | +0.10 | +0.12 |
 | On top of that, a tick's first frame in a packet of its own | +0.56 ± 0.08 | +1.34 ± 0.19 | +0.08 | +0.18 |
 | All proxies write at one instant | +0.12 ± 0.08 | +0.02 ± 0.20 | −0.03 | −0.07 |
+| Seed 2303, 130 s, contended hosts: the baseline's cores | | | 0.55 | 0.85 |
+| **7 and 4 frames** | **+1.50** ± 0.46 | **+3.56** ± 1.11 | +0.12 | +0.15 |
+| On top of that, [a limit on the queued padding](#a-limit-on-the-queued-padding-not-adopted) | −0.82 ± 0.40 | −2.54 ± 0.97 | −0.01 | −0.01 |
 
 The errors are optimistic: on 28 s of a run without variants, the same fit showed effects of up to three of them.
 
-| Missed trips | One frame each way | 7 and 4 frames | Those in two packets |
-|---|---|---|---|
-| Seed 2301 | 36 of 354,323 | 373 of 110,082 | |
-| Seed 2302 | 24 of 90,753 | 1,332 of 110,595 | 2,052 of 50,211 |
+| Missed trips | One frame each way | 7 and 4 frames | Those in two packets | Those with the limit |
+|---|---|---|---|---|
+| Seed 2301 | 36 of 354,323 | 373 of 110,082 | | |
+| Seed 2302 | 24 of 90,753 | 1,332 of 110,595 | 2,052 of 50,211 | |
+| Seed 2303 | 120 of 53,157 | 1,685 of 99,537 | | 609 of 98,862 |
 
-Misses come in episodes, so these ratios are rough. Nearly all of the second row are from 34 s in which one load host's uplink did not carry its 68 MB/s, with no stolen time. TCP then queues padding ahead of the trips, and the lab's echoes were as late.
+Misses come in episodes, so these ratios are rough. Nearly all of the second row are one load host's trips in 34 s, without stolen time there, and the lab's echoes were as late. I infer that its uplink did not carry 68 MB/s, and that TCP queued padding ahead of the trips.
 
 ## What was kept
 
@@ -80,9 +84,17 @@ The cost: those attachments had more than twice their need by accident, so their
 | Fewer frames from that relay | An alarm burst would take up to 20 ms in place of 10. `padding.max_frame_count` already offers that trade |
 | Smaller frames for planners | About 7 MB/s at three relays, and any planner must be able to lead at once. Not tried |
 | Each home sends another half of a burst first | It needs a further lead in the admission test. A burst's deliveries spread over 13 ms and its frames take 10, so I estimate a gain of 2 ms, and 4 at the busiest site. Not built |
-| A larger congestion window | It was 54 to 119 segments on real hosts, so it outlasts every stall that a trip survives |
+| A larger congestion window | It was 54 to 119 segments on real hosts, more than the frames of a trip's whole bound. Stolen hosts also retransmitted up to 50 segments a second, which I did not trace |
 | A second tick, or less spinning | The event loop spins for 0.05 cores, which the leak test needs. [Other phases](client-hops.md#phases-nothing-gained) lost on each link what they gained at the ends |
+
+## A limit on the queued padding: not adopted
+
+The third run asked whether further frames still cost trips if an end omits them while its path is congested. An end sent one frame a tick while its latest frame that the peer had echoed was 6 ms older than at best.
+That took back half of the frames' cost at the median, and about 70% at p90 and in missed trips. It is one run, and one second without the limit has 709 of its 1,685 misses.
+
+**The frames are then not constant.** A storm that slows the client's host by 6 ms would change the relay's input, which is why [an earlier variant](client-hops.md#fewer-frames-under-congestion-not-adopted) was rejected.
+The experiment also kept further frames for a backlog; without those, a burst during a stall would be later. Adopting it needs a decision on that promise, a leak test on contended hosts, and the tests of bursts.
 
 ## What stands in the way
 
-A constant rate that holds an alarm burst is 30 MB/s at a control center's relay, and these hosts lose trips from about 100 MB/s on. The rest of the client hops are waits for frames, ticks and slots, of which no variant removed any.
+The constant rate that holds an alarm burst is up to 51 MB/s at a control center's relay and 96 at its load host. Twice that multiplied the missed trips by 7 to 45; I measured no rate in between. The rest of the client hops are waits for frames, ticks and slots, of which no variant removed any.

@@ -42,4 +42,4 @@ The ledger does not know which endpoint is behind which proxy, nor the frames' s
 A review showed that an upgrade then cut their bursts from 22 KB a millisecond to 2.7, without any report. Now the frames rise to carry them, and never fall while the proxy is attached. That one step shows on the LAN, but no message does.
 The wait for frames, like that for the event loop, is no term of the bound's proof.
 
-[On small hosts](client-host-load.md), 7 and 4 frames in place of one each way added 0.5 to 0.8 ms to the median, and missed over 30 times as many trips.
+[On small hosts](client-host-load.md), 7 and 4 frames in place of one each way added 0.5 to 1.5 ms to the median, and missed 7 to 45 times as many trips.
