@@ -110,6 +110,26 @@ All of them apply only to plans for small hosts. The burst is a simulation of th
 The CPU times are single runs on a busy machine, and the new ones are of a development build, in which the old plan of seed 12400 took 37 s in place of 27.
 The last row's schedules were also simulated on `contended-a`, which shows only their cost: 113 and 118 of 45,400 trips were missed, the median latency was 12.9 and 13.1 ms, and 112 and 32 setups were refused for capacity.
 
+### Other grids, and what they lose
+
+These have 400 relays, the generated lines, and cells of 1,400 bytes except in the first row. A plan without `--size-hosts` of that first grid is unchanged, file for file.
+
+| Old, then new | Busiest relay in, MB/s | Hosts named as likely to stall | Refused flows |
+|---|---|---|---|
+| Jumbo cells, seed 781 | 94, 69 | 1, 0 | 0, 0 |
+| Mesh, 788 | 81, 60 | 9, **24** | 0, 0 |
+| Radial, 782 | 67, 60 | 6, 7 | 6,619, 6,488 |
+| Slow sites, 783 | 93, 75 | 6, **53** | 984, 1,011 |
+| 784 | 76, 56 | 27, **43** | 375, 366 |
+| 785 | 77, 61 | 6, 12 | 480, 482 |
+| 786 | 124, 79 | 119, **221** | 471, 477 |
+| Rings, 787 | 166, 93 | 181, 104 | 12,030, **12,799** |
+
+- **With small cells, load moves to the two-core hosts,** whose links give their slack to the gateways'. On seed 788 the tenth busiest of them went from 1.71 to 1.85 cores, and the busiest large host from 3.40 to 3.09.
+  Neither a limit of 16 on the CPU's price nor periods chosen without the interface's price changed that: both named 23 hosts.
+- **Where lines refuse flows, the result depends on how many periods of 0.5 ms the last round takes.** Seed 783 took 52 for 8 further alarms. The rings refused 12,596 without the passing trips' delay, 12,952 with the price
+  dropped after the first refusal, and 15,098 without any price on the interface. So I take their loss of 6% for the search's spread, without having shown that.
+
 ## What stands in the way
 
 On quiet hosts a hop of the probe takes 1.7 to 1.85 ms against its floor's 1.3 to 1.4. Of that gap, the relay's other links are half to two thirds, the masking a third and the tick a quarter, with some overlap. The gateway's remaining 59 MB/s are near what its bookings need.
