@@ -57,7 +57,7 @@ On a virtual machine with 32 cores, each planner had eight. The runs alternated,
 | The same at 4,000 | 94 / 1,041 | **3,665** of 48,000 | 742 | 82 | 773 |
 | The same at 2,000, and a control center's gateway crashes | 70 / 525 | 0 | **6,304** | 81 | 6,800 |
 
-The changes were tuned on this network and these link states, and no other was timed. During the work, all planners and relays shared four cores of a busy machine:
+The changes were tuned on this network and these link states. During the work, all planners and relays shared four cores of a busy machine:
 
 | Changes | p50 / p99, ms | Refused for overload | Refused otherwise | Opens whose cached routes were outdated, a second |
 |---|---|---|---|---|
@@ -71,8 +71,21 @@ The changes were tuned on this network and these link states, and no other was t
 
 So changes 5 and 6 save work, and no gain in latency was shown for them.
 
+## On 100 hosts
+
+**One pair of real runs was worse with all changes:** a p99 of 3.2 s and 6,939 refusals for overload, where 0.14.0 had 0.7 s and none. In the first, the second leader's relay lost 2 to 2.6 of its 4 cores, and two planners' hosts 1 to 3; in the
+other that relay lost 0.1. The pair was not repeated. These comparisons show no regression on that size, and no gain, since its leader has a quarter of the flows to scan:
+
+| p50 / p99, ms; none refused for overload | 0.14.0 | With the changes |
+|---|---|---|
+| The benchmark on that network and the first run's link states, on four shared cores, alternating | 46 / 131; 46 / 121; 61 / 157 | 49 / 100; 49 / 147; 53 / 134 |
+| Simulated with `contended-b`, 10 relays that stall for 20 ms, searches of 150 µs and both crashes; two seeds | 117 / 389; 151 / 522 | 114 / 380; 150 / 548 |
+
+Both real runs refused 7 to 8% of the last storm's setups for capacity, most on the lines to one large site, and 1 to 2% for the frames.
+
 ## What remains
 
+- **A leader whose own relay stalls delays every setup,** and keeps leading while its heartbeats pass.
 - **The leader's limit is between 3,000 and 4,000 setups a second** under these link states. At 4,000 the locks of all three replicas are held for 0.98 s in each second, and jobs run for 0.72. The profile is flat again.
   After a failover, the backlog drains at the difference between that limit and the offered rate.
 - **The time for the frames costs links' capacity,** and the plan does not provide for it. It causes nearly all refusals for capacity before a crash, about 0.6% of the setups here; the run on 400 hosts had 600 before its relay's crash and 860 after.
