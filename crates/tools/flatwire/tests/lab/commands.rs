@@ -100,6 +100,19 @@ fn unsupported_fault_action_is_bad_input() {
 }
 
 #[test]
+fn leak_benchmark_refuses_host_traces_with_added_relays() {
+    for option in ["--cells-per-second=48000", "--watch=idle"] {
+        let output = Command::new(env!("CARGO_BIN_EXE_flatwire"))
+            .args(["bench", "leak", "--host-traces=traces", option])
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(2));
+        assert!(message.contains("--host-traces cannot be used with"), "{message}");
+    }
+}
+
+#[test]
 fn node_executable_replaces_the_binary_of_the_nodes() {
     let scenario = write_loaded_scenario("");
     let output = create_lab_command("run", scenario.path(), &scenario.path().join("output"))

@@ -107,6 +107,13 @@ pub(crate) fn run_command(Command::Leak(arguments): Command) -> anyhow::Result<E
         duration_s <= MAX_DURATION_S,
         "blocks * block_s is {duration_s}; the limit is {MAX_DURATION_S}"
     );
+    // The traces are assigned to the planned grid, which lacks the feeders and the idle relay.
+    let adds_relays =
+        arguments.cells_per_second.is_some() || arguments.watch.contains(&experiment::Role::Idle);
+    anyhow::ensure!(
+        !adds_relays || arguments.cluster.host_traces.is_none(),
+        "--host-traces cannot be used with --cells-per-second or --watch idle"
+    );
     let temporary_directory = tempfile::tempdir()?;
     let output_directory =
         arguments.output_directory.as_deref().unwrap_or(temporary_directory.path());
