@@ -50,7 +50,7 @@ impl Key {
 /// The result of one search, or the routes of a circuit.
 pub(super) struct CachedRoutes {
     grant: Arc<Grant>,
-    /// The directions that were out of service, and whose links could have made a route faster.
+    /// The directions that were out of service, and whose links could have made a route faster or avoided a flapping link.
     avoided_directions: Vec<DirectedLinkId>,
     /// The flapping directions of the routes, for which the search has found no detour.
     accepted_directions: Vec<DirectedLinkId>,
@@ -80,6 +80,16 @@ impl CachedRoutes {
         self.avoided_directions.iter().all(is_avoided)
             && iter_flapping_directions(outages, &self.grant)
                 .all(|direction| self.accepted_directions.contains(&direction))
+    }
+
+    /// Returns whether the routes cross a flapping link, and `spec` may fit a detour that their own flow did not.
+    fn may_have_detour(&self, outages: &Outages, spec: &FlowSpec) -> bool {
+        let searched = &self.grant.spec;
+        let is_less_demanding = spec.deadline_ns > searched.deadline_ns
+            || spec.max_message_bytes < searched.max_message_bytes
+            || spec.burst_messages < searched.burst_messages
+            || spec.message_interval_ns > searched.message_interval_ns;
+        is_less_demanding && iter_flapping_directions(outages, &self.grant).next().is_some()
     }
 
     /// Returns the routes for one open, or `None` if it must search. Unless the links were idle, the opens
@@ -168,6 +178,7 @@ impl RouteCache {
         let is_unchanged = self.0.get(&key).is_some_and(|entry| {
             let mut pairs = entry.grant.iter_routes().zip(grant.iter_routes());
             entry.is_current(outages)
+                && !entry.may_have_detour(outages, &grant.spec)
                 && !entry.usage.lock().is_outdated
                 && pairs.all(|(old, new)| has_same_links(old, new))
         });
@@ -177,16 +188,17 @@ impl RouteCache {
             }
             let utilization = compute_max_utilization(links, grant).unwrap_or(0.0);
             let usage = Mutex::new(Usage { utilization, ..Usage::default() });
+            // One that is out of service has failed since the search.
+            let accepted_directions: Vec<_> = iter_flapping_directions(outages, grant)
+                .filter(|direction| !outages.directions.contains(direction))
+                .collect();
             let is_shortcut =
                 |direction| may_shorten_routes(links, &grant.legs[0].routes, direction);
             let avoided_directions = (outages.directions.iter().copied())
                 .filter(|direction| {
-                    direction.to_link().to_directions().into_iter().any(is_shortcut)
+                    !accepted_directions.is_empty()
+                        || direction.to_link().to_directions().into_iter().any(is_shortcut)
                 })
-                .collect();
-            // One that is out of service has failed since the search.
-            let accepted_directions = iter_flapping_directions(outages, grant)
-                .filter(|direction| !outages.directions.contains(direction))
                 .collect();
             let entry = CachedRoutes {
                 grant: grant.clone(),
@@ -206,7 +218,7 @@ impl RouteCache {
         spec: &FlowSpec,
     ) -> Option<&Arc<CachedRoutes>> {
         let entry = self.0.get(&Key::from_spec(network, spec)?)?;
-        entry.is_current(outages).then_some(entry)
+        (entry.is_current(outages) && !entry.may_have_detour(outages, spec)).then_some(entry)
     }
 }
 
@@ -266,6 +278,43 @@ mod tests {
             let cache = create_cache(&Outages::default(), commit_outages);
             assert_eq!(cache.find_routes(&network, &flapping, &spec).is_some(), is_reused);
         }
+    }
+
+    #[test]
+    fn routes_across_a_flapping_link_are_not_reused_for_a_less_demanding_flow() {
+        let (network, spec) = create_mesh();
+        let direction = network.find_direction(RelayId(0), RelayId(1)).unwrap();
+        let flapping =
+            Arc::new(Outages { flapping_directions: [direction].into(), ..Outages::default() });
+        for other_spec in [
+            FlowSpec { deadline_ns: 2 * spec.deadline_ns, ..spec.clone() },
+            FlowSpec { max_message_bytes: spec.max_message_bytes / 2, ..spec.clone() },
+            FlowSpec { message_interval_ns: 2 * spec.message_interval_ns, ..spec.clone() },
+        ] {
+            let mut cache = create_cache(&Outages::default(), &flapping);
+            assert!(cache.find_routes(&network, &flapping, &other_spec).is_none());
+            let entry = cache.find_routes(&network, &Arc::default(), &other_spec).unwrap();
+
+            // The search for `other_spec` finds no detour either.
+            let grant = Arc::new(Grant { spec: other_spec.clone(), ..Grant::clone(&entry.grant) });
+            let key = Key::from_spec(&network, &other_spec).unwrap();
+            cache.insert_grant(key, &grant, &Ledger::new(network.clone()), &flapping);
+            for spec in [&spec, &other_spec] {
+                assert!(cache.find_routes(&network, &flapping, spec).is_some());
+            }
+        }
+    }
+
+    #[test]
+    fn routes_across_a_flapping_link_are_outdated_by_the_return_of_any_stable_link() {
+        let (network, spec) = create_mesh();
+        let [direction, other_direction] = [[0, 1], [10, 11]]
+            .map(|[a, b]| network.find_direction(RelayId(a), RelayId(b)).unwrap());
+        let flapping = Outages { flapping_directions: [direction].into(), ..Outages::default() };
+        let failed = Arc::new(Outages { directions: [other_direction].into(), ..flapping.clone() });
+        let cache = create_cache(&failed, &failed);
+        assert!(cache.find_routes(&network, &failed, &spec).is_some());
+        assert!(cache.find_routes(&network, &Arc::new(flapping), &spec).is_none());
     }
 
     #[test]
