@@ -42,7 +42,7 @@ Its links have their declared latency and no stalls, and it has no proxies and n
 | 4 | Each return made thousands of failed repairs due, and they took a third of each job | Beside opens, they stop after 8 failures in a row |
 | 5 | The service prepared 128 of those for each job, and took most back: a tenth of its time | It prepares twice as many as the last job searched |
 | 6 | A detour was outdated by the return of a link that a search avoids for its flapping | It lasts while the link flaps |
-| 7 | Routes left the frames time for circuits that follow them there, which shortened their budgets | Circuits of the same bound count only if they are trips |
+| 7 | Routes left the frames time for circuits that follow them there, which shortened their budgets | Circuits of the same bound count only if they are trips. **Reverted**, since [proxies admitted fewer flows](bugs/23.91-short-windows-of-online-flows.md); the rows "1 to 7" include it |
 | 8 | On 400 hosts, 131 packets that were lost at once cut the window of log replication from 512 to 34, and it limited commits for 4 s | Losses leave that window at its floor. Only a unit test shows this |
 
 On a virtual machine with 32 cores, each planner had eight. The runs alternated, and these are all of them. Two runs of 0.14.0 lost their percentiles in [a panic at the exit](bugs/23.30-panic-of-a-stopping-leader.md), and their refusals are from the trace.

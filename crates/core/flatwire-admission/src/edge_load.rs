@@ -279,23 +279,13 @@ impl EdgeLoads {
     }
 
     /// Returns the bytes in a proxy's frames of the burst of `spec`, and of the bursts at `relay` whose bound is no longer.
-    /// Those of `circuits`, which are among them, do not count if their bound is the same.
-    pub(crate) fn sum_frame_bytes(
-        &self,
-        spec: &FlowSpec,
-        relay: RelayId,
-        circuits: &Self,
-    ) -> FrameDirections<u64> {
+    pub(crate) fn sum_frame_bytes(&self, spec: &FlowSpec, relay: RelayId) -> FrameDirections<u64> {
         let (window_ns, _) = Demand::from_spec(spec);
         let own = FrameDirections::<u64>::default().map_values(|_| compute_frame_burst_bytes(spec));
-        let circuit_bytes = circuits.0[relay.to_index()].frame_bytes.get(&window_ns);
         let booked = self.0[relay.to_index()].frame_bytes.range(..=window_ns);
-        booked.fold(own, |sum, (&key_ns, bytes)| {
-            let later = circuit_bytes.copied().filter(|_| key_ns == window_ns).unwrap_or_default();
-            FrameDirections {
-                to_relay: sum.to_relay + bytes.to_relay.saturating_sub(later.to_relay),
-                to_proxy: sum.to_proxy + bytes.to_proxy.saturating_sub(later.to_proxy),
-            }
+        booked.fold(own, |sum, (_, bytes)| FrameDirections {
+            to_relay: sum.to_relay + bytes.to_relay,
+            to_proxy: sum.to_proxy + bytes.to_proxy,
         })
     }
 }

@@ -7,13 +7,12 @@ use std::sync::OnceLock;
 
 use flatwire_model::timing::CLOCK_DRIFT_PPM;
 use flatwire_model::{
-    ClusterVersion, EndpointId, FlowClass, FlowSpec, FrameDirections, FrameLoad, Leg, NS_PER_MS,
-    Network, RelayId, compute_frame_message_bytes, compute_max_window_ns,
+    ClusterVersion, EndpointId, FlowSpec, FrameDirections, FrameLoad, Leg, NS_PER_MS, Network,
+    RelayId, compute_frame_message_bytes, compute_max_window_ns,
 };
 
 use crate::bound::compute_max_delay_ns;
 use crate::demand::{PPM, Traffic};
-use crate::edge_load::EdgeLoads;
 use crate::ledger::Ledger;
 
 /// A window is this multiple of the time for the bursts that precede its end. The rest is for later flows.
@@ -42,16 +41,8 @@ pub fn compute_min_frame_slack_ns(spec: &FlowSpec) -> u64 {
 pub(crate) struct ProxyTable {
     /// For each endpoint, whether a certificate permits it.
     has_certificates: Vec<OnceLock<bool>>,
-    frames: OnceLock<CircuitFrames>,
-}
-
-/// The frames that the circuits of a network give each relay.
-#[derive(Debug)]
-pub(crate) struct CircuitFrames {
-    /// For each relay, the bytes a millisecond of the default frames. Empty if no certificate permits a proxy.
-    rates: Vec<FrameDirections<u64>>,
-    /// The circuits other than trips. They have the longest window, so they follow an online flow of their bound.
-    later_loads: EdgeLoads,
+    /// For each relay, the bytes a millisecond of the default frames.
+    frame_rates: OnceLock<Vec<FrameDirections<u64>>>,
 }
 
 impl ProxyTable {
@@ -59,7 +50,10 @@ impl ProxyTable {
         let may_have_proxies =
             network.cluster_version >= ClusterVersion::V5 && !network.policy.credentials.is_empty();
         let endpoint_count = if may_have_proxies { network.endpoints.len() } else { 0 };
-        Self { has_certificates: vec![OnceLock::new(); endpoint_count], frames: OnceLock::new() }
+        Self {
+            has_certificates: vec![OnceLock::new(); endpoint_count],
+            frame_rates: OnceLock::new(),
+        }
     }
 
     fn may_use_proxy(&self, network: &Network, endpoint: EndpointId) -> bool {
@@ -71,20 +65,15 @@ impl ProxyTable {
         })
     }
 
-    pub(crate) fn get_frames(&self, network: &Network) -> &CircuitFrames {
-        self.frames.get_or_init(|| {
-            let mut later_loads = EdgeLoads::new(network);
+    pub(crate) fn get_frame_rates(&self, network: &Network) -> &[FrameDirections<u64>] {
+        self.frame_rates.get_or_init(|| {
             if self.has_certificates.is_empty() {
-                return CircuitFrames { rates: Vec::new(), later_loads };
+                return Vec::new();
             }
             let mut loads = vec![FrameLoad::default(); network.relays.len()];
             let get_homes = |id: &EndpointId| &network.get_endpoint(*id).home_relays;
             for circuit in network.circuits.iter_circuits() {
                 let spec = &circuit.spec;
-                let routes = circuit.legs.iter().flat_map(|leg| &leg.routes);
-                for route in routes.filter(|_| spec.class != FlowClass::Trip) {
-                    later_loads.add_route(spec, route);
-                }
                 let endpoints = spec.destinations.iter().chain([&spec.source]);
                 let mut homes = Vec::from_iter(endpoints.flat_map(get_homes));
                 homes.sort_unstable();
@@ -94,8 +83,7 @@ impl ProxyTable {
                     loads[home.to_index()].add_flow(&circuit.name, spec, spec.into(), is_served);
                 }
             }
-            let rates = loads.iter().map(FrameLoad::estimate_default_bytes_per_ms).collect();
-            CircuitFrames { rates, later_loads }
+            loads.iter().map(FrameLoad::estimate_default_bytes_per_ms).collect()
         })
     }
 }
@@ -114,9 +102,8 @@ impl Ledger {
                 true => values.to_relay,
                 false => values.to_proxy,
             };
-            let CircuitFrames { rates, later_loads } = self.topology.proxies.get_frames(network);
-            let byte_count = select(self.edge_loads.sum_frame_bytes(spec, *relay, later_loads));
-            byte_count.saturating_mul(NS_PER_MS) / select(rates[relay.to_index()])
+            let rate = select(self.topology.proxies.get_frame_rates(network)[relay.to_index()]);
+            select(self.edge_loads.sum_frame_bytes(spec, *relay)).saturating_mul(NS_PER_MS) / rate
         };
         let ends = spec.destinations.iter().map(|&id| (id, false)).chain([(spec.source, true)]);
         let waits_ns =

@@ -99,7 +99,7 @@ impl Ledger {
         let topology = self.topology.clone();
         move || {
             topology.get_reserves();
-            topology.proxies.get_frames(&topology.network);
+            topology.proxies.get_frame_rates(&topology.network);
             let endpoints = topology.network.endpoints.iter();
             for &home in endpoints.flat_map(|endpoint| &endpoint.home_relays) {
                 topology.get_distances(home);

@@ -35,13 +35,12 @@ fn routes_leave_time_for_the_bursts_at_an_end_that_a_certificate_permits() {
     }
 }
 
+/// A shorter window would take the early frames from later flows with a shorter bound.
 #[test]
-fn circuits_of_the_same_bound_add_to_that_time_only_if_they_are_trips() {
-    for (class, deadline_ms, is_counted) in [
-        (FlowClass::Alarm, 200, false),
-        (FlowClass::Alarm, 150, true),
-        (FlowClass::Trip, 200, true),
-    ] {
+fn circuits_whose_bound_is_no_longer_add_to_that_time() {
+    for (class, deadline_ms) in
+        [(FlowClass::Alarm, 200), (FlowClass::Alarm, 150), (FlowClass::Trip, 200)]
+    {
         let (mut network, spec) = (create_square("*"), create_burst_spec());
         let circuit_spec = FlowSpec { class, deadline_ns: deadline_ms * NS_PER_MS, ..spec.clone() };
         let Grant { bound_ns, legs, .. } =
@@ -59,11 +58,7 @@ fn circuits_of_the_same_bound_add_to_that_time_only_if_they_are_trips() {
         }
         let grant = admit_flow(&mut ledger, &spec).unwrap();
         let slack_ms = compute_frame_slack_ns(&network, &spec, &grant.legs) / NS_PER_MS;
-        assert_eq!(
-            slack_ms >= 2 * 2 * 2 * 9,
-            is_counted,
-            "{class}, {deadline_ms} ms: {slack_ms} ms"
-        );
+        assert!(slack_ms >= 2 * 2 * 2 * 9, "{class}, {deadline_ms} ms: {slack_ms} ms");
     }
 }
 
