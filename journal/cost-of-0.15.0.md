@@ -1,6 +1,6 @@
 # The cost of 0.15.0
 
-A model tester compared release 0.14.0 with commit 51e421a3. **Admission and planning cost about the same. `bench relay` and `bench leak` have no valid comparison yet.**
+A model tester compared release 0.14.0 with commit 51e421a3. **Admission, planning and the relay's punctuality are about the same. `bench relay` ran only on a shared machine, and `bench leak` not at all.**
 
 ## On a quiet host
 
@@ -22,6 +22,20 @@ Release builds ran alternately, three times each, on 32 cores. The grid is `lab 
 | `bench leak --cells-per-second 48000 --host-traces` | | [Aborted](bugs/23.80-leak-benchmark-aborts-with-host-traces.md) | The same |
 
 Every plan admitted all 34,000 flows. On two overbooked grids of 60 relays, `--size-hosts` now admits fewer: 2,191 in place of 2,196 on rings, and 3,147 in place of 3,150 on chains, with the same trips.
+On these and four further grids, one of 400 relays, `--previous` with a plan of 0.14.0 admitted as many flows as before.
+
+## `bench relay` on a shared machine
+
+Release builds of 0.14.0 and of commit 6943e883, which has the new read, ran alternately on four cores. No other real-time thread used those at the start, and the load average fell from 43 to 15.
+
+| | 0.14.0 | 0.15.0 |
+|---|---|---|
+| Late empty cells, of 400,000 in 2 s | 189; 0; 0; 0; 0; 0; 0; 0; 1,431; 0. Sum **1,620** | 1,269; 27; 378; 1,404; 0; 0; 297; 0; 0; 0. Sum **3,375** |
+| Late full cells | 27; 243; 81; 0; 1,539; 1,296; 3,753; 864; 3,645; 5,400. Sum **16,848** | 1,404; 270; 567; 189; 27; 81; 702; 594; 540; 243. Sum **4,617** |
+| Thousand records forwarded a second, of 561 | 532 to 550 | 507 to 553 |
+| Highest rate, thousand cells a second | 215; no result, with a timeout of 60 s; 215 | 230; 230; 252 |
+
+The new build had more late cells in four of the ten pairs, and fewer in the others. The neighbors shared two cores, which may have limited the highest rate.
 
 ## The read after a stall
 
