@@ -27,6 +27,9 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 
 | File | Subject |
 |---|---|
+| [hop-cost.md](hop-cost.md) | What a hop costs on small hosts, and plans that spare the busiest interfaces |
+| [client-host-load.md](client-host-load.md) | Which of a client host's packets, bytes and wake-ups cost time; the regression of 0.12.0 |
+| [last-4-ms.md](last-4-ms.md) | Overstated ages, spare copies, measured least latencies, and the read after a stall |
 | [constant-frames.md](constant-frames.md) | Sizing a proxy's frames from its circuits |
 | [leaks-with-bursts.md](leaks-with-bursts.md) | The leak tests with bursts, on one core and with a gateway |
 | [client-hops.md](client-hops.md) | The waits of a hop and of the client hops, and overstated ages |
@@ -101,6 +104,8 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [control-transport.md](control-transport.md) | One transport for receipts, Raft and snapshots |
 | [setup-storm.md](setup-storm.md) | Admission throughput and latency |
 | [setup-pauses.md](setup-pauses.md) | Why grants paused without a crash |
+| [leader-under-flapping-links.md](leader-under-flapping-links.md) | The stages of a setup on 400 hosts, and the leader's work while links flap |
+| [recovery-on-contended-hosts.md](recovery-on-contended-hosts.md) | The cold start, repairs and a stalling leader's relay on 400 hosts |
 | [setup-latency.md](setup-latency.md) | The stages and the floor of a setup on 400 relays; the planners' CPU time |
 | [setup-overload.md](setup-overload.md) | Setups beyond the planner's or a link's limit |
 | [lean-leader.md](lean-leader.md) | The leader's CPU time for a setup on 400 relays; reusing routes |
@@ -138,6 +143,7 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [changed-checks.md](changed-checks.md) | A verdict on each test that changed from 0.8.0 to 0.12.0 |
 | [changed-checks-0.13.0.md](changed-checks-0.13.0.md) | The same for 0.13.0 |
 | [changed-checks-0.14.0.md](changed-checks-0.14.0.md) | The same for 0.14.0 |
+| [changed-checks-0.15.0.md](changed-checks-0.15.0.md) | The same for 0.15.0 |
 | [final-check.md](final-check.md) | The last runs of release 0.12.0, and its comparison with 0.8.0 |
 | [crate-layout.md](crate-layout.md) | A daemon executable without test equipment, and the layers of the crates |
 | [simulator.md](simulator.md) | The deterministic simulator, and what it found |
@@ -164,4 +170,4 @@ describes the code as it was then. [`docs/`](../docs) describes the product, and
 | [results-0.3.0/](results-0.3.0) | The results pages of release 0.3.0: [scale](results-0.3.0/scale.md), [full rate](results-0.3.0/full-rate.md), [simulation](results-0.3.0/simulation.md), [relay](results-0.3.0/relay.md), [leaks](results-0.3.0/leak.md), [admission](results-0.3.0/admission.md), [API](results-0.3.0/api.md), [capacity](results-0.3.0/capacity.md), [gateway](results-0.3.0/gateway.md), [console](results-0.3.0/console.md) |
 | [results-0.4.0.md](results-0.4.0.md) | The results page of release 0.4.0, with its comparisons with 0.3.0 |
 
-[cost-of-0.6.0.md](cost-of-0.6.0.md) and [cost-of-0.8.0.md](cost-of-0.8.0.md) compare those releases with 0.5.0.
+[cost-of-0.6.0.md](cost-of-0.6.0.md) and [cost-of-0.8.0.md](cost-of-0.8.0.md) compare those releases with 0.5.0, and [cost-of-0.15.0.md](cost-of-0.15.0.md) compares that one with 0.14.0.

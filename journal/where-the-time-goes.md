@@ -260,7 +260,8 @@ Commit 4d53854d, on 123 of 126 hosts, of which 9% was stolen. The first run has 
 
 ## Release 0.12.0 on 400 hosts
 
-The step of 100 hosts had failed again; the run was taken because the release needs its own figures. Commit 10dbca2e, seed 12400, one run. [Performance](../docs/performance.md#the-storm-on-separate-hosts) has the targets.
+The step of 100 hosts had failed again; the run was taken because the release needs its own figures. Commit 10dbca2e, seed 12400, one run. Trips were protected again after up to 71 s, 112,065 of 324,000 setups were refused for overload, and the leak test gave p = 0.095.
+The floor took 19.6 ms before the run and 16.9 after, with 5.0% and 0.31% over 40 ms.
 It precedes the release's fixes of a stale hold timer and of the pacer's check under a step of the wall clock. A first request for 500 hosts failed, so the run had 9 spare hosts, and four cores on 50 of the 76 load hosts.
 I lowered those 50 in `bundle.json` after the bundle was written, so the documented host list places a few sites differently. With 1.7 ms declared, the plan gave three pacers over a whole core, so links were declared with 1.5.
 
@@ -355,7 +356,7 @@ It missed **2,176 of 234,052 trips** (0.93%) and **9,527 of 123,216 alarms** (7.
 
 | Phase, ms from its start | Limit | 50% | 90% | Last | Unfinished | Why the last were last |
 |---|---|---|---|---|---|---|
-| Cold start, 403 hosts | About 400 | 1,820 | 2,156 | 3,865 | 0 | Not traced in this run |
+| Cold start, 403 hosts | About 400 | 1,820 | 2,156 | 3,865 | 0 | Waiting for [one overloaded link](recovery-on-contended-hosts.md) |
 | Opening 18,000 circuits | 13,600 | 6,802 | 12,350 | 18,064 | 28 were requested after time 0 | More work: one load host's relay was cc04-r0, whose tunnel was saturated |
 | Burst of 12,000 alarms | 7 | 21.7 | 32.4 | 41.1 | **3,616** | All but 21 went to cc04. A slower machine: 1,753 to a load host that lost 4.5 of 8 cores. More work: the rest crossed cc04's gateways |
 | Leader failover, 215 setups | About 70 | 1,021 | 1,256 | 1,360 | 0 | Waiting for the next leader, and behind its backlog |
@@ -394,5 +395,57 @@ It missed **2,176 of 234,052 trips** (0.93%) and **9,527 of 123,216 alarms** (7.
 1. **The busiest gateways saturate their tunnels.** Every route of 8 hops and half of all alarms cross cc04. Its first gateway sent 10,400 cells a second, and had three attachments of 79 MB/s together.
    Its slow echoes with one load host, four in five of all, took 60 ms at the median, while it lost under a tenth of its time to other tenants.
 2. **The median trip** takes 7.8 ms over one hop, where the floor needs 3.9, and 2.3 ms more for each further hop, or 2.9 on the backbone. So the two client hops take 5.5 ms.
-3. **Wrong guess: that setups only wait.** Twelve links a second left or entered service, and each change restarted the leader's scan of all flows. Its one thread for decisions was 35 to 90% busy even in calm.
+3. **Wrong guess: that setups only wait.** About five links a second left service and returned, and each change restarted the leader's scan of all flows. Its one thread for decisions was 35 to 90% busy even in calm.
 4. Half of all alarms go to four load hosts, so one stalled host decides their share: 6,422 of the 9,527 went to it.
+
+## Release 0.15.0 on 400 hosts
+
+Commit d09d5829, seed 12400, 300 leak blocks and then 30 s, on 479 of 486 hosts. It is the only run of this release at full size. It precedes the fixes of [23.90](bugs/23.90-cached-routes-across-a-flapping-link.md) and [23.91](bugs/23.91-short-windows-of-online-flows.md), which change the leader's route cache and the time that routes leave for frames.
+The load is that of 0.12.0's run. The script now declares each path's measured least latency, whose mean was 0.304 ms in place of 0.3.
+
+**These were the quietest hosts of any run:** 2.3% of the core time was stolen in the last storm, against 9% for 0.14.0 and 14% for 0.12.0. The floor took 11.7 ms before and 11.2 after, with 0.02% over 40 ms. So the plain counts show no gain of the release.
+
+It missed **3,686 of 1,704,596 trips** (0.22%) and 1,863 of 829,105 alarms (0.22%). The limits are those of the first table, except where the floor gives them.
+
+| Phase, ms from its start | Limit | 50% | 90% | Last | Unfinished | Why the last were last |
+|---|---|---|---|---|---|---|
+| Cold start, 403 hosts | About 400 | 1,643 | 1,849 | 2,563 | 0 | Not traced |
+| Opening 18,000 circuits | 13,600 | 6,813 | 12,249 | 13,610 | 0 | The lab's pacing |
+| Burst of 12,000 alarms | 6 | 17.4 | 24.7 | 32.1 | 35 | More work: the late ones were from the largest sites. A slower machine: all 35 were from a site one of whose relays sent a quarter of its slots late |
+| Leader failover, 217 setups | About 70 | 346 | 384 | 391 | 0 | Waiting for the next leader |
+| Protection of 249 trip flows after the relay's crash | About 140 | 348 | 412 | 861 | 118 | A flow that has the crashed relay as a home cannot finish |
+
+| Single requests, ms | Limit | p50 | p99 | Failed | Over the floor's misses: 0.12.0; 0.14.0; now |
+|---|---|---|---|---|---|
+| Trip | 6 | 10.9 | 22.2 | 0.22% | 2.2; 4.5; 2.1 |
+| Trip over 8 hops | 11.5 | 18.5 | 26.1 | 0.39% | 7; 6.3; 3.1 |
+| Alarm | 6 | 11.2 | 21.8 | 0.22% | Not measured; 10.8; 2.9 |
+| Opening a circuit | 2.3 | 7.2 | 41 | 0 | |
+| Setup | About 30 | 90 | 174 | None for overload, 392 for capacity, 1,851 for the crash and others | |
+
+| Cores of a host in the last storm, mean / maximum | 360 relays, 2 cores | 40 relays, 4 cores | 50 load hosts, 4 cores | 26 load hosts, 8 cores | 3 planners, 8 cores |
+|---|---|---|---|---|---|
+| Computing: pacer | 0.11 / 0.22 | 0.26 / 0.41 | | | |
+| Computing: event loop, proxies or planner | 0.11 / 0.29 | 0.16 / 0.33 | 0.46 / 0.99 | 0.68 / 1.00 | 0.72 / 1.58 |
+| Spinning: pacer | 0.11 / 0.32 | 0.29 / 0.39 | | | |
+| Spinning: event loop | 0.08 / 0.17 | 0.08 / 0.22 | | | |
+| The lab and its load driver | 0.02 | 0.03 | 0.12 / 0.23 | 0.23 / 0.53 | 0.02 |
+| Sending: tunnel and kernel | 0.41 / 0.70 | 0.94 / 1.17 | 0.82 / 1.17 | 1.10 / 1.44 | 0.27 / 0.34 |
+| Waiting for the disk | 0.00 / 0.06 | 0.00 / 0.01 | 0.00 | 0.00 | 0.01 |
+| Stolen | 0.04 / 1.23 | 0.13 / 0.62 | 0.09 / 0.47 | 0.27 / 1.76 | 0.14 / 0.37 |
+| Idle | 1.05 | 2.01 | 2.57 | 5.86 | 6.79 |
+| Thousand IP packets sent a second, with the tunnel's own | 10.8 / 22.8 | 27.3 / 37.7 | 20.7 / 31.9 | 27.8 / 39.9 | 3.4 / 4.1 |
+
+**The hosts send as many packets as before.** The release saves bytes at the busiest relays, not packets.
+
+| Stolen share of the worse endpoint's host in that second | Missed trips | Those over 8 hops | Missed alarms |
+|---|---|---|---|
+| Up to 5% | 559 of 1,150,390 | 240 of 128,397 | 821 of 547,648 |
+| 5 to 15% | 82 of 424,797 | 0 of 31,123 | 322 of 206,677 |
+| 15 to 30% | 26 of 88,018 | 1 of 5,157 | 131 of 54,865 |
+| Over 30% | 3,019 of 41,391 | 418 of 2,617 | 589 of 19,915 |
+
+- One load host was an end of 2,436 missed trips, in episodes in which it lost 3 to 5 of its 8 cores. A second one cost about 500 in three seconds.
+- Of the rest, the largest group fell in a second in which backbone relays of two planes each lost 0.4 to 0.7 cores. Of the alarms, 655 crossed one stalling home relay.
+- **The check of the declared latencies failed:** 15 of 832 links had a round trip up to 0.13 ms under twice their least latency, although all had been measured for 4 s. Three of 2.5 million ages were up to 0.01 ms under their latency, within the clocks' error of 2.7 ms.
+  So a measurement of 4 s does not make 0.3 ms safe on these hosts. The manual's rule alone would declare less, 0.20 to 0.24 ms in an earlier run.
