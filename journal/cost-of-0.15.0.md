@@ -1,6 +1,7 @@
 # The cost of 0.15.0
 
-A model tester compared release 0.14.0 with commit 51e421a3. **Admission, planning and the relay's punctuality are about the same. `bench relay` ran only on a shared machine, and `bench leak` not at all.**
+A model tester compared release 0.14.0 with commit 51e421a3, and later ran `bench relay` and a short `bench leak` on a quiet host with commit 7a7230ca.
+**Admission, planning and the relay's punctuality are about the same. Leak tests of 20 s found no leak in either release, but they are too short to find even the known one, and that host hardly stalled. So the read after a stall has had no real leak test.**
 
 ## On a quiet host
 
@@ -18,11 +19,42 @@ Release builds ran alternately, three times each, on 32 cores. The grid is `lab 
 | | Cover | 13,165 and 12,048 | 12,850 and 12,384 |
 | | Slots a second that nine relays in ten keep; the target is 4,000 | **4,250** | **4,750** |
 | | Hosts that may stall | 13 | 14 |
-| `bench relay` | | Did not start: the host lacked `ethtool` | The same |
+| `bench relay` | | Did not start: the host lacked `ethtool`. Repeated below | The same |
 | `bench leak --cells-per-second 48000 --host-traces` | | [Aborted](bugs/23.80-leak-benchmark-aborts-with-host-traces.md) | The same |
 
 Every plan admitted all 34,000 flows. On two overbooked grids of 60 relays, `--size-hosts` now admits fewer: 2,191 in place of 2,196 on rings, and 3,147 in place of 3,150 on chains, with the same trips.
 On these and four further grids, one of 400 relays, `--previous` with a plan of 0.14.0 admitted as many flows as before.
+
+## `bench relay` and `bench leak` on a quiet host
+
+Release builds of 0.14.0 and of commit 7a7230ca ran alternately, three times each, on 32 cores. These are all the runs, in order.
+
+```sh
+sudo timeout 40 flatwire bench relay --duration-s 3
+sudo flatwire bench leak --network netns --snapshot-bytes 64 --watch transit,idle --blocks 20 --seed 15001
+```
+
+| Command | Figure | 0.14.0 | 0.15.0 |
+|---|---|---|---|
+| `bench relay` | Late cells at 200,000 a second, of 600,000 empty and 600,000 full | 0; 0; 0 | 0; 0; 0 |
+| | Largest lateness with empty cells, µs | 885; 818; 844 | 831; 736; 825 |
+| | With full cells | 963; 867; 932 | 934; 870; 838 |
+| | Late full cells per million in the search's trial at that rate | 809; 0; 0 | 0; 0; 0 |
+| | Highest sustained rate, thousand cells a second | Timeout, under 304; 281; 289 | 289; timeout, at least 304; 304 |
+| `bench leak` | Corrected p | 0.625; **0.019**; 0.071 | 0.790; 0.833; 0.298 |
+| | Largest z | 1.6; 3.3; 2.9 | 1.4; 1.3; 2.2 |
+| | Smallest planted shift detected, µs | 32; 16; 32 | 32; 32; 32 |
+| | Late cells, of about 80,800 | 0; 0; 0 | 0; 0; 0 |
+| | Largest lateness of the timer probe, ms | 0.2; 0.8; 1.3 | 0.3; 0.8; 0.6 |
+
+Every leak test reported no leak. The bold value was in `cell_spacing.min` of the relay without flows. The rates differ by about one step of the search, whose trials at one rate often disagreed, so they show no gain.
+
+**What these runs cannot show.**
+
+- **The cost of the new read.** It needs a wake-up over 1 ms late. No cell of the accuracy runs was that late, and the leak tests' probe was in one run, of 0.14.0. So they show that the usual path is no worse, and say next to nothing about stalls.
+- **A small leak.** Ten storm blocks and ten calm ones exclude only shifts of about 32 µs. With 190 blocks, earlier releases showed [the host's leak](bugs/K19-send-times-show-a-storm.md#the-spacing-within-a-slot-is-the-hosts) in every run; here it went unseen. The higher p-values of 0.15.0 are no evidence that it leaks less.
+- **Other relays.** The four captured directions carried about 1,000 cells a second each. No ingress or control center was watched, and no relay with further links of full cells.
+- **Rare late cells.** Each release had 18 s of accuracy runs.
 
 ## `bench relay` on a shared machine
 
