@@ -449,3 +449,49 @@ It missed **3,686 of 1,704,596 trips** (0.22%) and 1,863 of 829,105 alarms (0.22
 - Of the rest, the largest group fell in a second in which backbone relays of two planes each lost 0.4 to 0.7 cores. Of the alarms, 655 crossed one stalling home relay.
 - **The check of the declared latencies failed:** 15 of 832 links had a round trip up to 0.13 ms under twice their least latency, although all had been measured for 4 s. Three of 2.5 million ages were up to 0.01 ms under their latency, within the clocks' error of 2.7 ms.
   So a measurement of 4 s does not make 0.3 ms safe on these hosts. The manual's rule alone would declare less, 0.20 to 0.24 ms in an earlier run.
+
+## Three releases in turn on 100 hosts
+
+Seed 15100, 10 leak blocks and 25 s, twice the flows and 2,000 setups a second, with `--measure-s 0`. Each release ran with its own lab and plan, and 0.15.0 is d09d5829. Before each run, a probe assigned the roles anew among the same 119 hosts, with no spare ones.
+Three to five hosts lost half of their time throughout, and which backbone or planner's relay got one differed between the runs. These are all the runs. Each has 80,018 trips, 43,025 alarms with a surviving home and 30,000 setups.
+
+| | 0.12.0 | 0.14.0 | 0.15.0 |
+|---|---|---|---|
+| Position in the series | 1; 6; 8 | 3; 5; 7 | 2; 4; 9 |
+| Stolen in the last storm, % | 4.3; 4.7; 7.4 | 6.0; 3.7; 4.8 | 7.3; 4.0; 6.6 |
+| Missed trips | 1,059; 2,438; 8,325 | 4,599; 763; 5,891 | 794; 20; 6,638 |
+| Those that the floor did not miss | 943; 1,920; 7,007 | 3,226; 763; 2,072 | 724; 12; 2,982 |
+| Missed trips over the floor's | 1.7; 2.8; 2.4 | 0.9; 1.4; 1.4 | 1.4; 0.2; 1.8 |
+| Missed over 8 hops, of 8,272 | 325; 150; 2,688 | 215; 2; 0 | 301; 0; 9 |
+| 8 hops, p50, ms | 22.8; 20.5; 24.2 | 24.7; 21.9; 20.0 | 24.9; 18.7; 19.8 |
+| The floor's p50 before the run | 11.0; 11.7; 11.8 | 13.2; 12.2; 11.3 | 12.8; 11.8; 12.3 |
+| Missed alarms | 775; 1,232; 6,963 | 5,136; 802; 1,625 | 915; 979; 4,158 |
+| Setups p50, ms | 158; 402; 241 | 158; 125; 493 | 321; 191; 114 |
+| Setups p99, ms | 2,962; 2,078; 2,542 | 1,006; 835; 5,144 | **14,033**; 782; 739 |
+| Refused for overload | 15,372; 7,746; 5,692 | 1,257; 0; 9,757 | 12,071; 0; 0 |
+| Longest loss of a trip's protection, s | 34; 30; 15 | 22; 20; 15 | 27; 15; 18 |
+| Flows `down` at the end | 977; 138; 957 | 1,177; 0; 793 | 873; 0; 428 |
+| Those that the audit did not explain | 5; 0; 0 | 118; 0; 16 | 0; 0; 0 |
+| Cold start, s | 1.7; 13.3; 11.0 | 2.8; 3.6; 1.3 | 8.4; 4.4; 8.3 |
+| Runs with a host that was not ready | 3 | 2 | 1 |
+| Of 24 observed directions, those off their schedule | 3; 2; 5 | 5; 2; 2 | 4; 0; 7 |
+
+The floor can miss more than the relays here, since it keeps a flow's first routes and has no spare copies. The cold start counts only hosts that became ready.
+
+An earlier pair on other hosts compared 6943e883 with 0.14.0: 615 against 1,312 missed trips, setups of 208 / 3,233 ms against 184 / 706, and 6,939 refusals for overload against none. In the first of them, the leader's relay lost over half of its time.
+
+- **0.15.0 is probably better than 0.12.0,** by the ratio to the floor, the refusals and the medians of three runs. The ranges overlap in every row.
+- **No gain over 0.14.0 is shown.** The leader's change needs the flows of 400 relays, and the plan's change busier gateways than this grid has.
+- **A planner's relay that stalls still collapses the setups.** The worst p99 of all is that of 0.15.0, in a run in which one lost 2.2 of its 4 cores. With the earlier pair, a regression for that case is not excluded, although [simulations](recovery-on-contended-hosts.md) show the opposite.
+- In one run each of 0.12.0 and 0.14.0, the audit found [`protected` flows whose routes were not disjoint](bugs/23.3-protected-with-shared-relays.md).
+
+## What stands in the way in 0.15.0
+
+[Performance](../docs/performance.md#the-storm-on-separate-hosts) lists the three causes, with their measurements. What is left to try:
+
+| Lead | Expected gain | Why it is not built |
+|---|---|---|
+| A leader whose relay stalls hands over to another planner | The setups' collapses above | No time; it needs a rule that cannot alternate between two stalling relays |
+| Fewer frames while an attachment's path lags | 609 missed trips in place of 1,685, [in one run](client-host-load.md) | The frames would no longer be constant |
+| Each home sends another half of a burst first | 2 to 4 ms of a burst, estimated | It needs a further term in the admission test |
+| The links with the shortest period are sent first | [45 µs a hop](hop-cost.md) | It gives up part of the secret order |
